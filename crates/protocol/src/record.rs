@@ -373,6 +373,13 @@ impl<'a> Records<'a> {
         SoundRecords(self)
     }
 
+    /// Its record and that one's encoding, if it has just one, which is sound and has none of the rare fields.
+    #[inline(always)]
+    pub(crate) fn sole(mut self) -> Option<(Record<'a>, &'a [u8])> {
+        self.0.get(FLAGS_AT).filter(|flags| *flags & !USUAL_FLAGS == 0)?;
+        Record::take_with::<USUAL_FLAGS>(&mut self.0).ok().filter(|_| self.0.is_empty())
+    }
+
     /// Gives each to `take`, with its encoding, until that fails or one is `malformed`.
     ///
     /// This is for a walk that is done for every record. Mark `take` as always inlined: it is then compiled a second time for

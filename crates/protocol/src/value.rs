@@ -252,6 +252,13 @@ impl<'a> PackedRecords<'a> {
         SoundRecords(self)
     }
 
+    /// Its record and that one's size, if it has just one, which is sound and has none of the rare fields.
+    #[inline(always)]
+    pub fn sole(self) -> Option<(PackedRecord<'a>, usize)> {
+        let (record, encoded) = self.records.sole()?;
+        Self::sized(record, encoded, self.shapes).ok()
+    }
+
     /// Gives each to `take`, as [`Records::try_each`] does.
     #[inline(always)]
     pub fn try_each<E: Copy>(

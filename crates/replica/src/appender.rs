@@ -14,6 +14,7 @@ mod producers;
 mod put_backs;
 mod readings;
 mod slot_batches;
+mod walk;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,8 +32,10 @@ use self::in_flight::{Finished, InFlight};
 use self::judging::Session;
 use self::producers::Ahead;
 use self::put_backs::PutBacks;
+use self::walk::Walk;
 use crate::keys::KeysAhead;
 use crate::places::LOOKUPS_AT_ONCE;
+use crate::producers::Lookup;
 use crate::receipts;
 use crate::slots::{DraftPostdates, PartitionTail, Stamper, Tails};
 use crate::state::State;
@@ -107,20 +110,17 @@ impl Appender {
         let mut acks = WriteAcks::with_capacity(spec.id, batches.len());
         let mut refusals = WriteAcks::with_capacity(spec.id, 0);
         for (conn, batch, lookup) in &batches {
-            let refusal = if batch.numbering.is_for_a_slot() {
-                let added = self.add_for_slot(draft, batch, (spec, state), around);
-                added.map(|status| acks.push(*conn, batch.tag, status)).err()
+            let added = if batch.numbering.is_for_a_slot() {
+                self.add_for_slot(draft, batch, (spec, state), around)
+            } else if let Some(record) = batch.packed_records().sole() {
+                self.add_native(draft, (batch, record, *lookup), (spec, state), around)
             } else {
-                match self.judge_native(draft, (batch, *lookup), (spec, state), around) {
-                    Ok(session) => {
-                        let status = self.append_native(draft, batch, session, (spec, state), around);
-                        acks.push(*conn, batch.tag, status);
-                        continue;
-                    }
-                    Err(status) => Some(status),
-                }
+                self.add_native(draft, (batch, batch.packed_records(), *lookup), (spec, state), around)
             };
-            refusal.into_iter().for_each(|status| refusals.push(*conn, batch.tag, status));
+            match added {
+                Ok(status) => acks.push(*conn, batch.tag, status),
+                Err(status) => refusals.push(*conn, batch.tag, status),
+            }
         }
         draft.acks.extend((!acks.is_empty()).then_some((caller, acks)));
         (!refusals.is_empty()).then_some(refusals)
@@ -140,12 +140,25 @@ impl Appender {
         Ok(self.append_to_slot(draft, batch, placement, partition, around))
     }
 
+    /// The same for a native batch.
+    #[inline(always)]
+    fn add_native<'a>(
+        &mut self,
+        draft: &mut Draft<'a>,
+        (batch, records, lookup): (&EncodedBatch<'a>, impl Walk<'a>, Lookup),
+        partition: (&Spec, &State),
+        around: &mut Surroundings<'_>,
+    ) -> Result<AckStatus, AckStatus> {
+        let session = self.judge_native(draft, (batch, records.clone(), lookup), partition, around)?;
+        Ok(self.append_native(draft, (batch, records), session, partition, around))
+    }
+
     /// Appends the records of a native batch from its session's next number on, and gives its ack.
     #[inline(always)]
     fn append_native<'a>(
         &mut self,
         draft: &mut Draft<'a>,
-        batch: &EncodedBatch<'a>,
+        (batch, records): (&EncodedBatch<'a>, impl Walk<'a>),
         Session { expected_seq, row }: Session,
         (spec, state): (&Spec, &State),
         around: &mut Surroundings<'_>,
@@ -154,7 +167,7 @@ impl Appender {
         let (first_offset, mut next_seq, mut skipped) = (draft.block.next_offset(), expected_seq, Vec::new());
         let mut following_seq = batch.first_seq;
         // What is not inlined is lent a copy, so that the record itself need not be in memory.
-        let walked = batch.packed_records().try_each(
+        let walked = records.try_each(
             (),
             #[inline(always)]
             |record, sent_bytes| {

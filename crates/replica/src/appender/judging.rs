@@ -5,6 +5,7 @@ use tidelog_protocol::marks;
 use tidelog_protocol::wire::ClaimStep::{Leave, Recall, Reclaim};
 use tidelog_protocol::wire::{AckStatus, Batch, EncodedBatch, SlotCall, SlotTask};
 
+use super::walk::Walk;
 use super::{Appender, Draft, MAX_SENT_BYTES, once};
 use crate::Spec;
 use crate::producers::Lookup;
@@ -25,10 +26,10 @@ pub(super) struct Session {
 impl Appender {
     /// A batch that is not refused must be the next to be appended.
     #[inline(always)]
-    pub(super) fn judge_native(
+    pub(super) fn judge_native<'a>(
         &mut self,
         draft: &Draft<'_>,
-        (batch, lookup): (&EncodedBatch<'_>, Lookup),
+        (batch, records, lookup): (&EncodedBatch<'_>, impl Walk<'a>, Lookup),
         (spec, state): (&Spec, &State),
         around: &Surroundings<'_>,
     ) -> Result<Session, AckStatus> {
@@ -51,7 +52,7 @@ impl Appender {
         if batch.first_seq > MAX_SEQ {
             return Err(AckStatus::Invalid("a batch's numbers are too high".into()));
         }
-        check(batch, spec, draft)?;
+        check((batch, records), spec, draft)?;
         if known.is_none() && state.producers.would_outgrow(self.ahead.len(), draft.room_for_producers) {
             marks::reached("new producer waited for a roll");
             return Err(AckStatus::NoRoomForProducer);
@@ -77,7 +78,7 @@ impl Appender {
         around: &Surroundings<'_>,
     ) -> Result<Placement, AckStatus> {
         admit(encoded, spec, draft)?;
-        check(encoded, spec, draft)?;
+        check((encoded, encoded.packed_records()), spec, draft)?;
         let numbers_of = |key: &[u8]| self.keys_ahead.get(state.keys.key(key), &state.keys);
         let drafting = draft.drafting(self.drafts, &numbers_of, around);
         self.stamper.place(batch, (spec, &state.slots), drafting)
@@ -108,16 +109,23 @@ fn is_of_a_read(batch: &EncodedBatch<'_>) -> bool {
 
 /// Its records must be sound, and fit the entry with their plain values.
 #[inline(always)]
-fn check(batch: &EncodedBatch<'_>, spec: &Spec, draft: &Draft<'_>) -> Result<(), AckStatus> {
+fn check<'a>(
+    batch: (&EncodedBatch<'_>, impl Walk<'a>),
+    spec: &Spec,
+    draft: &Draft<'_>,
+) -> Result<(), AckStatus> {
     let sent_bytes = check_records(batch, spec).map_err(|why| AckStatus::Invalid(why.into()))?;
     if draft.sent_bytes + sent_bytes <= MAX_SENT_BYTES { Ok(()) } else { Err(AckStatus::Busy) }
 }
 
 /// Gives their size with plain values. Producers hash their own keys, and a wrong hash would put one key's records in two partitions.
 #[inline(always)]
-fn check_records(batch: &EncodedBatch<'_>, spec: &Spec) -> Result<usize, &'static str> {
+fn check_records<'a>(
+    (batch, records): (&EncodedBatch<'_>, impl Walk<'a>),
+    spec: &Spec,
+) -> Result<usize, &'static str> {
     let mut all_bytes = 0;
-    batch.packed_records().try_each(
+    records.try_each(
         "a record is malformed or too large",
         #[inline(always)]
         |record, sent_bytes| {
