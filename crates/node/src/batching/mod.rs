@@ -192,6 +192,11 @@ impl Batcher {
         self.schedule.on_turn_ended(took);
     }
 
+    /// Says whether this node's loop is full.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.owed.is_full = is_full;
+    }
+
     pub fn on_clients_read(&mut self, at: Instant) {
         self.clients_read_at = at;
     }

@@ -27,10 +27,12 @@ pub(super) struct Owed {
     count: usize,
     round_trip: Duration,
     acked_at: Instant,
-    /// Acks have lately told of long queues, or of a node that is short of time. Probes would only add to its work.
+    /// Acks have lately told of long queues, or of a leader that is short of time. Probes would only add to its work.
     queues_until: Instant,
     /// When each partition's last did.
     queued: FastMap<PartitionId, Instant>,
+    /// This node's loop is. It then calls every ack untimed, which says nothing of that leader.
+    pub is_full: bool,
     /// Nothing is overdue before this.
     due: Instant,
 }
@@ -54,8 +56,8 @@ struct Unanswered {
 
 impl Default for Owed {
     fn default() -> Self {
-        let (accounts, count, round_trip, acked_at, queues_until, queued) = Default::default();
-        Self { accounts, count, round_trip, acked_at, queues_until, queued, due: Instant::NEVER }
+        let (accounts, count, round_trip, acked_at, queues_until, queued, is_full) = Default::default();
+        Self { accounts, count, round_trip, acked_at, queues_until, queued, is_full, due: Instant::NEVER }
     }
 }
 
@@ -80,7 +82,7 @@ impl Owed {
 
     /// These are on their way to the clients.
     pub fn on_acks(&mut self, now: Instant, acks: &WriteAcks) {
-        if acks.credit.is_cut() || acks.credit == Credit::UNTIMED {
+        if acks.credit.is_cut() || acks.credit == Credit::UNTIMED && !self.is_full {
             self.queues_until = now + REQUEST_TIMEOUT;
             self.queued.insert(acks.partition, now);
         }
@@ -321,11 +323,14 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_that_is_short_of_time_is_waited_for() {
-        let (mut owed, mut first) = (owing(&[(1, 0), (1, 1)]), saved(1, 1));
-        first.credit = Credit::UNTIMED;
-        owed.on_acks(at(5), &first);
-        assert_eq!([900, 1700].map(|ms| told_at(&mut owed, ms)), [vec![], vec![1]]);
+    fn a_leader_that_is_short_of_time_is_waited_for_unless_this_node_is_too() {
+        let told = [false, true].map(|is_full| {
+            let (mut owed, mut first) = (Owed { is_full, ..owing(&[(1, 0), (1, 1)]) }, saved(1, 1));
+            first.credit = Credit::UNTIMED;
+            owed.on_acks(at(5), &first);
+            [900, 1700].map(|ms| told_at(&mut owed, ms).len())
+        });
+        assert_eq!(told, [[0, 1], [1, 0]]);
     }
 
     #[test]

@@ -197,7 +197,9 @@ impl Node {
         if let Answer::Acks(acks) = &mut answer {
             is_saved = acks.are_saved();
             cx.counters.credit_cuts += u64::from(acks.credit.is_cut() && caller.node == cx.me);
-            if is_saved && self.load.is_full(cx.now.instant) {
+            let is_full = self.load.is_full(cx.now.instant);
+            self.batcher.set_full(is_full);
+            if is_saved && is_full {
                 acks.credit = acks.credit.min(Credit::UNTIMED);
             }
         }
