@@ -26,4 +26,4 @@ Each is one run of 5727d25c, with three groups of four consumers. Nodes and driv
 | 3 | 48 | 60,000 | 63 | 1,651,762 | 16,734 | 480 | the cores were full, and acks took up to 1.9 s |
 
 **The night was the surprise.** At 1,000 readings a second the six nodes took 2.5 to 3 cores, as much as at the peak. The driver's twelve consumers ask each broker every 10 ms, and every answer [confirms its slots' ends](bugs/a-slot-ended-before-saved-records.md) with a majority.
-We infer that this is the cost, and did not profile it.
+We infer that this is the cost, since [its profile](where-a-kafka-record-costs.md#each-miss-in-a-release-build) is flat. That build also [lacked LTO](what-the-generator-costs.md#the-build-was-the-gap).

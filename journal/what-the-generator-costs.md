@@ -110,3 +110,52 @@ These are three alternating runs of three nodes at 50,000 readings a second, in 
 - A queue has 416 bytes, of which about 130 are only for trouble. Waiting for its lines is a third of the time that acks take.
 - With `key_seq`, the table of unanswered readings cost 0.4 to 0.6 µs a record in a backlog.
 - At the whole real peak it [still takes](what-a-number-costs.md) 14.3 cores, and 15.5 with `key_seq`, where the aim was 9. Those now carry 3 million a second, and had carried 1.9 to 2.2.
+
+## The build was the gap
+
+The 14 cores above are from a build without link-time optimisation. So was a later run in which the generator took 17, and fell behind. That one had `lto = "off"` and incremental compiling, to build quickly.
+**Such a build inlines nothing from one codegen unit into another, even within a crate.** `digits::each`, an array's `map` and xxhash's helpers were real calls, and about a quarter of the profile.
+
+This is a twelfth of the real peak in slow motion: three nodes, 42 pools and 166 members, at 62,000 records a second and an interval of 96 ms. The builds took turns on four cores of a Xeon, at a load average of about 40. No record was wrong.
+
+| CPU-seconds for 620,000 records | generator | nodes |
+|---|---|---|
+| 5727d25c, with `lto = "off"` and incremental | 6.68 / 6.10 / 6.02 | 4.60 / 4.17 / 4.05 |
+| ffb60e01, from `cargo build --release`. It has no speed work since | **3.68 / 3.50 / 3.76** | 3.23 / 3.01 / 3.37 |
+| that, with the trimmed decimals below, which this load does not have | 3.63 / 3.45 / 4.16 | 3.08 / 2.94 / 3.82 |
+
+In an earlier set, on busier cores, seven runs of nine had a delivery p99 of 0.5 to 19 s, so it is left out. One codegen unit for the generator's six crates, still without LTO, gave 4.3 in one run.
+
+So the quick build costs the generator 1.7 times as much, and the nodes 1.3. If the earlier builds were of that kind, which their entries do not say, 14 cores are about 8.5 in the program that ships. That is an estimate, and at the floor above.
+**Our wrong guess was that a build without LTO is a few percent slower everywhere, and has the same profile.**
+
+This is one profile of the release build, in a run that was late by 0.6 s.
+
+| | % of the generator | what could go, by estimate |
+|---|--:|---|
+| printing three times | 15 | 3, by the vectors that were not built |
+| opening parcels | 6 | |
+| cutting | 6 | |
+| the kernel | 12 | only with fewer pages |
+| submitting | 6 | 2, where a record takes a reference to its shape. That is a locked add, which waits for the record's stores |
+| the benchmark's making and checking | about 22 | |
+| sessions, acks, pages and the rest | about 33 | no function has over 2.3 |
+
+Nothing there was changed.
+
+## Trimmed decimals
+
+The benchmark prints each number with fixed places, as `printf` does. The JSON of Go, JavaScript and Python leaves out trailing zeros, and those fields took the codec's general path, with a loop over the zeros.
+They are now cut from two words, with no branch on their sign or their places, and printed by shortening the word that was written. Rows are the same, byte for byte.
+
+These are shares of the old time, with both builds in one program: medians of a thousand pairs, in two runs. All values are synthetic but the real sample.
+
+| | trimmed fields | cutting, % | printing, % |
+|---|--:|---|---|
+| the benchmark's fields | 0 of 18 | 101 / 102 | 100 / 99 |
+| the real sample | 0 of 14 | 99 / 98 | 99 / 101 |
+| a reading, as Python writes it | 3 of 13 | 89 / 89 | 95 / 96 |
+| as Go or JavaScript does | 8 of 13 | 79 / 79 | 86 / 88 |
+| nine numbers of nine digits | 9 of 9 | 83 / 79 | 81 / 86 |
+
+Cutting them within the loop over plain decimals gained about 30%, and inlining them beside it 25%. Each seemed to cost the benchmark's values 6%, in single runs that were too noisy to be sure. So they are behind a call, and neither variant was committed.

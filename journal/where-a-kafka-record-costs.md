@@ -86,3 +86,28 @@ This is the next thing to build, both for a light load's p99 and for consumers i
 | Keep slices of a page, in place of copying its records to their slots | 1%, and a small slice would hold a large page that nothing counts |
 | Send a fetch's batches without copying them into its frame | 1.2%, of which three quarters were page faults of a heap that was still growing |
 | A quicker hash than SHA-256 | 1 to 2%, for a second form of every stored fingerprint |
+
+## Each miss, in a release build
+
+The profiles above were of builds [without LTO](what-the-generator-costs.md#the-build-was-the-gap), so we took them again. Each is one run, with three nodes on a core each and files in memory. The driver had one core, and filled it in the first three.
+No new design was built for these. The limits are reasoned from Kafka's [earlier figures](pipes-and-cold-connections.md), on six cores.
+
+| | µs a record | the loops, % | the port's threads | of those, the kernel | the disk's threads |
+|---|--:|--:|--:|--:|--:|
+| 500 clients, in batches of 1.25 | 75 | 46 | 44 | 13 | 11 |
+| noise, in batches of 42 | 7.5 | 52 | 30 | 5 | 17 |
+| readings, in zstd batches of 424 | 6.6 | 50 | 34 | 6 | 16 |
+| 1,000 a second, fetched at once | 1,100 | 66 | 24 | 5 | 9 |
+
+| aim | what it allows | the floor of this design | what would pass that floor |
+|---|---|---|---|
+| a request in 30 µs; `fleet-16` at 5 times Kafka | 30 µs | 39: the port's system calls, the loops and the disk | fewer system calls, as with `io_uring`, and a port with next to no code |
+| `fleet-256` at 10 times | 41 µs | the same, which leaves the port 2 of its 23 | the same |
+| `bulk-16` at 1.0 | 2.3 µs | 2.6 to 3.3, which is what native clients cost | not sorting records into blocks, which narrow readers need |
+| the same with zstd, at 0.6 | 2.4 µs | the same. zstd is 23% of today's, and SHA-256 3% | keeping the producer's bytes, which was estimated at 0.45 |
+| a light load's p99 of 5 ms | | two rounds to a majority, of which the second may wait for a sync | [answers that do not wait](#a-fetch-waits-for-the-disk) |
+
+The light load's p50 was 1.4 ms to the ack and 1.7 to delivery, and its p99 5.9 and 6.9. So without a disk, the confirmation adds little to the wait. The ack's tail on this shared machine had most of it.
+
+**Many consumers make a quiet topic dear.** Each fetch asks about every partition that it reads, and each question wakes a majority. In [the day's night](the-day-through-kafkas-clients.md), three nodes with four consumers took 1.2 cores, in a build without LTO. Their loops had 60% of that, and no function 2%.
+A node's consumers could share their questions, but a leader already shares its rounds among them. One round for all the groups between two nodes would do more, and is a change to Raft.
