@@ -119,7 +119,7 @@ The bound on memory is by construction: six chunks for each of up to eight logs,
 So shipping takes 0 to 6% of the nodes' CPU, and a dead store moves no p99. A live one adds 1 to 7 ms.
 
 `lose` kills every node at the peak. Its three runs there were ended after 190 s, and it printed only at its end, so **the loss and the time to serve again have not been measured at the full rate.**
-It now prints those before it reads the old folders. Either that step or the restore's many small GETs may have been slow.
+It now prints those before it reads the old folders. Either that step or the restore's many small GETs may have been slow. [The cause was found later](bugs/two-restores-took-turns-without-end.md#why-scriptslose-region-lose-seemed-to-hang).
 At a twentieth of the rate, on three cores of a busy machine, one run to SeaweedFS lost 0.6 s and served again after 30 s. One to a folder, killed after 14 s, lost 1.1 s and took 1.8 s. Each resend was stored once in both.
 
 Kafka Streams with `exactly_once_v2` was killed with its cluster after 6,000 readings, once. After the restore all 20,000 were sent again, and a new instance counted 200 for each of 100 vans.

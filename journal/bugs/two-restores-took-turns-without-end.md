@@ -33,7 +33,8 @@ On four cores of a busy machine, with SeaweedFS, one run each:
 | 0.1 | 15.5 s | 2.5 s | 2.1 s for 9,541 |
 | 0.3 | 26.6 s | 7.9 s | 8 to 11 s for 39,408 |
 
-Nothing hung. The load runs for 85 s, and the last two columns grow with the rate, to about 26 s and twice 30 s. With the restore that is over 190 s.
+Nothing hung. The load runs for 85 s, and the last two columns grow with the rate, by extrapolation to 26 s and twice 30 s. With the restore that is over 190 s.
+That is an inference: those three runs left no output, and four cores cannot save the full rate.
 
 The guess was wrong too. At 0.3 the replay was over in 7 s, and then **every process was idle for 12 s.** An empty node answers only if its seeds have said in the last 6 s that they have no cluster.
 Otherwise it asks them, and the client repeats its call about a second later. The client went through the nodes one by one, so with nine of them each answer had gone stale by its next turn.
@@ -47,3 +48,10 @@ That cost a second or more for each node in each of three passes, and would have
 The other 6 s were one node's reading of every object, which the command waits for while the cluster already serves.
 
 The script had a bug of its own, which the run at 0.3 met: Python's `splitlines` also splits at characters that the fleet's keys have.
+
+After these changes, on the same four cores, one run each. They cannot keep up: by its lost readings, the second saved about 60,000 a second.
+
+| offered share | lost | serves again after | reading the old folders | stored once |
+|---|---|---|---|---|
+| 0.6 | 0.3 s | 14.8 s | 2.2 s | 15,969 |
+| 1 | 1.0 s | 18.9 s | 6.4 s | 61,949 |

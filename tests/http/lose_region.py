@@ -193,7 +193,7 @@ def lose(folder: Path, store: Store, scale: float) -> Json:
         since = datetime.fromtimestamp(killed_at, UTC).isoformat(timespec="milliseconds")
         with step("reading them"):
             later = new.run("consume", fleet, "--from", since, "--until-end", "--json")
-        resent = len(lines_of(lines))
+        resent = sum("kept" not in json.loads(line) for line in lines_of(lines))
         assert sum(it.get("key_seq") is not None for it in later) == resent, "a resend is missing or doubled"
     return {"salvage_s": round(salvage_s, 1), "fleets_lost_readings": resent}
 
