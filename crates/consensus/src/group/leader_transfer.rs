@@ -11,6 +11,8 @@ use crate::{Peers, Surroundings};
 
 /// A successor syncs the last entry and then its own vote. Each may queue behind another.
 const SYNCS_A_LEADER_TRANSFER: u32 = 4;
+/// It acks that entry and asks for a vote. Each waits for a turn of the leader, which is long if that is why it hands over.
+const TRIPS_A_LEADER_TRANSFER: u32 = 3;
 /// The longest that writes wait for those.
 const LEADER_TRANSFER_SYNCS_TIME: Duration = Duration::from_secs(2);
 /// How far behind a follower may be and still count as keeping up, in entries.
@@ -68,7 +70,8 @@ impl Group {
     /// But a successor is not waited for if only its own disk is slow.
     fn leader_transfer_time(&self, successor: NodeId, peers: &dyn Peers) -> Duration {
         let sync_time = peers.sync_time(self.me).min(peers.sync_time(successor));
-        BACKOFF + LEADER_TRANSFER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_LEADER_TRANSFER))
+        let trips = peers.round_trip(successor).saturating_mul(TRIPS_A_LEADER_TRANSFER);
+        BACKOFF + LEADER_TRANSFER_SYNCS_TIME.min(sync_time.saturating_mul(SYNCS_A_LEADER_TRANSFER) + trips)
     }
 
     /// Whether it leads, and some other voter could.

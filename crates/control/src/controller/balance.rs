@@ -3,7 +3,7 @@
 //! Every move narrows a difference that is wider than the thing moved, so moves come to an end. Each pauses a
 //! partition's writes for several syncs, so none is made merely for balance while its disks are slow, and no leader is
 //! moved for it while the cluster is overloaded. But a move that *relieves* a full loop is made even then, since that
-//! node's queues grow for as long as it keeps its leads.
+//! node's queues grow for as long as it keeps its leads. Nor are counts evened out at the cost of a loop that is the busier.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
+use super::efforts::FULL_PERCENT;
 use super::liveness::Fitness;
 use super::placement::{Host, Placer};
 use super::survey::Survey;
@@ -27,12 +28,11 @@ const WORTHWHILE_DIFFERENCE: f64 = 1.5;
 const MOVES_PER_TICK: usize = 8;
 /// A change of leader takes up to eight syncs. With slower ones than this, balance is not worth the pause.
 const QUICK_SYNC: Duration = Duration::from_millis(100);
-/// A loop that is this busy is relieved by a node whose own is idle for so much more of the time.
-const FULL_PERCENT: u8 = 85;
-const RELIEF_PERCENT: u8 = 10;
+/// A full loop is relieved by nodes whose own are idle for so much more of the time.
+const RELIEF_PERCENT: f64 = 10.0;
 /// A better place for a leader gets more than its share only while its loop is less busy than this. It is well short of full, so
 /// that leads do not come and go.
-const ROOMY_PERCENT: u8 = 60;
+const ROOMY_PERCENT: f64 = 60.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -146,41 +146,48 @@ fn move_leader(
     }
     let report = &survey.liveness.latest(survey.now, survey.map, from.id)?.report;
     let is_unfit = survey.fitness(from.id) != Fitness::Fit;
+    let weight = placer.weight(survey, partition.id);
+    let cost = |host: &Host| host.effort.per_weight * weight;
+    let needs_relief = from.effort.measured >= FULL_PERCENT
+        && from.busy_percent() >= ROOMY_PERCENT
+        && !placer.is_trifling(survey, partition.id);
+    // The giver's own syncs are not asked about, since its long turns pass for slow ones.
     let is_relief = |to: &Host| {
-        let heard = survey.liveness.latest(survey.now, survey.map, to.id);
-        report.busy_percent >= FULL_PERCENT
-            && from.leads > to.leads + 1
-            && heard.is_some_and(|it| it.report.busy_percent <= report.busy_percent - RELIEF_PERCENT)
+        let heard = || survey.liveness.latest(survey.now, survey.map, to.id);
+        needs_relief
+            && !to.effort.has_stalled
+            && from.busy_percent() - to.busy_percent() >= RELIEF_PERCENT.max(cost(from) + cost(to))
+            && heard().is_some_and(|it| it.report.sync_time <= QUICK_SYNC)
+            && !report.lagging.contains(&(LogId::Partition(partition.id), to.id))
     };
     let is_better = |to: &Host| match to.lead_rank.cmp(&from.lead_rank) {
-        Ordering::Less => {
-            let heard = survey.liveness.latest(survey.now, survey.map, to.id);
-            heard.is_some_and(|it| it.report.busy_percent < ROOMY_PERCENT)
+        Ordering::Less => to.effort.measured < ROOMY_PERCENT,
+        Ordering::Equal => {
+            from.leads > to.leads + 1 + to.leads / 4
+                && to.busy_percent() + cost(to) < ROOMY_PERCENT.max(from.busy_percent())
         }
-        Ordering::Equal => from.leads > to.leads + 1 + to.leads / 4,
         Ordering::Greater => false,
     };
     let is_ready = |id| {
         let heard = survey.liveness.latest(survey.now, survey.map, id);
-        survey.is_steady(id)
+        survey.fitness(id) == Fitness::Fit
             && !report.lost_peers.contains(&id)
             && !survey.liveness.quarantine.is_accused(id)
             && heard.is_some_and(|it| !it.report.recovering.contains(&LogId::Partition(partition.id)))
     };
     let replicas = partition.replicas.iter().filter_map(|id| placer.host(*id));
     let to = replicas
-        .filter(|to| is_unfit || is_better(to) || is_relief(to))
+        .filter(|to| (is_unfit || is_better(to)) && survey.is_steady(to.id) || is_relief(to))
         .filter(|to| is_ready(to.id))
-        .min_by_key(|to| (to.lead_rank, to.leads))?;
+        .min_by_key(|to| (to.lead_rank, to.busy_percent().max(ROOMY_PERCENT) as u32, to.leads))?;
     let is_calm =
         is_quiet && !survey.liveness.quarantine.is_overloaded() && !may_be_slow_to_elect(survey, partition);
     let is_worthwhile = is_unfit && is_quiet
-        || (is_cheap_to_move(survey, partition)
-            && (is_calm || is_relief(to))
+        || ((is_calm && is_cheap_to_move(survey, partition) || is_relief(to))
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
     (is_worthwhile && survey.is_free(partition)).then(|| {
-        placer.move_lead(from, to);
+        placer.move_lead(from, to, weight);
         (partition.id, from, to)
     })
 }

@@ -62,6 +62,11 @@ impl RepairPace {
         let allowance_per_s = self.allowance_per_s.as_mut().filter(|it| **it >= 0.0);
         allowance_per_s.map(|it| *it -= records_per_s).is_some()
     }
+
+    /// Whether a partition may roll off a slow node now. That ends the round, since the node may keep up with the rest.
+    pub fn admits_one(&mut self) -> bool {
+        self.allowance_per_s.take().is_some_and(|it| it >= 0.0)
+    }
 }
 
 fn is_lost_with_replicas(survey: &Survey, node: &NodeInfo) -> bool {

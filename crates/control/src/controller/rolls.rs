@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidelog_protocol::wire::Reshard;
-use tidelog_protocol::{Intent, NodeId, Partition, PartitionId, StreamSettings, Timestamp};
+use tidelog_protocol::{Intent, LogId, NodeId, Partition, PartitionId, StreamSettings, Timestamp};
 
 use super::liveness::Fitness;
 use super::placement::Placer;
@@ -64,6 +64,9 @@ pub(super) fn wishes(survey: &Survey, placer: &Placer, pace: &mut RepairPace, is
             match misplaced(survey, &entry.partition, wanted, supply) {
                 Some(_) if !pace.admits(survey, &entry.partition) => {}
                 Some(reason) => repairs.push(wish(reason)),
+                None if has_laggard(survey, &entry.partition, wanted, supply) && pace.admits_one() => {
+                    repairs.push(wish("its replica on a slow node is falling behind".into()))
+                }
                 None => cuts.extend(
                     outgrown(survey, entry, settings, lineage.open().len())
                         .or_else(|| super::compaction::reason_to_roll(survey, entry, settings))
@@ -153,6 +156,17 @@ fn misplaced(survey: &Survey, partition: &Partition, wanted: usize, supply: &Sup
         let shared = survey.sites().needlessly_shared(replicas, &supply.steady).filter(|_| fit == wanted)?;
         Some(format!("its replicas share {shared}, and another has room"))
     }
+}
+
+/// Whether a slow node that has no other work still cannot follow it. If another replica were lost, its writes would wait until that one had caught up.
+fn has_laggard(survey: &Survey, partition: &Partition, wanted: usize, supply: &Supply) -> bool {
+    let lags = |node: &NodeId| {
+        let leader = survey.loads.get(partition.id).and_then(|it| it.leader);
+        let heard = leader.and_then(|it| survey.liveness.latest(survey.now, survey.map, it));
+        heard.is_some_and(|it| it.still_lagging.contains(&(LogId::Partition(partition.id), *node)))
+    };
+    let is_slow = |node: &&NodeId| survey.fitness_to_follow(**node) == Fitness::Slow;
+    supply.fit >= wanted && partition.replicas.iter().filter(is_slow).any(lags)
 }
 
 fn complaint(survey: &Survey, node: NodeId) -> Option<String> {

@@ -7,6 +7,7 @@ mod archiving;
 mod autoscaling;
 mod cluster;
 mod compaction;
+mod efforts;
 mod memory;
 mod migration;
 mod repair;

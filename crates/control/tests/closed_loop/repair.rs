@@ -568,6 +568,18 @@ fn a_slow_node_in_a_busy_cluster_loses_its_leads_and_keeps_its_replicas_until_th
     cluster.run_until(15, |cluster| open_on(cluster, 3) == 0);
 }
 
+/// If another replica were lost, writes would wait for all of that node's lag.
+#[test]
+fn a_busy_cluster_rolls_partitions_off_a_slow_node_one_at_a_time_until_it_keeps_up() {
+    let mut cluster = busy(9, 0);
+    set_busy(&mut cluster, 75);
+    (cluster.nodes[3].slow, cluster.nodes[3].lags) = (true, true);
+    cluster.run_until(10, |cluster| open_on(cluster, 3) <= 5);
+    cluster.nodes[3].lags = false;
+    cluster.run(30);
+    assert!((3..=5).contains(&open_on(&cluster, 3)), "{:?}", cluster.tally);
+}
+
 #[test]
 fn a_busy_cluster_rolls_the_partitions_whose_commits_wait_for_a_slow_node() {
     let mut cluster = busy(9, 0);

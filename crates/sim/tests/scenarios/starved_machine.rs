@@ -108,8 +108,7 @@ fn expect_no_long_wait_after(starve: impl Fn(&mut Stage, usize)) {
 }
 
 #[test]
-#[should_panic(expected = "a write waits")]
-fn known_issue_one_machine_of_twelve_is_withheld_for_half_of_the_time() {
+fn one_machine_of_twelve_is_withheld_for_half_of_the_time() {
     expect_no_long_wait_after(|s, node| s.withhold_processor(node, ms(37), ms(36)));
 }
 

@@ -52,6 +52,8 @@ pub struct Node {
     /// It is not full, and yet no sealed file fits.
     pub is_cramped: bool,
     pub slow: bool,
+    /// It falls behind every leader.
+    pub lags: bool,
     pub sync_time: Duration,
     pub overloaded: bool,
     pub busy_percent: u8,
@@ -152,6 +154,7 @@ impl Cluster {
             used_bytes: 1 << 30,
             is_cramped: false,
             slow: false,
+            lags: false,
             sync_time: Duration::ZERO,
             overloaded: false,
             busy_percent: 0,
@@ -250,6 +253,10 @@ impl Cluster {
     pub fn open(&self) -> Vec<Partition> {
         let stream = self.map.stream_named(STREAM);
         stream.into_iter().flat_map(|stream| self.map.open_partitions(stream.id)).cloned().collect()
+    }
+
+    pub fn leads_of(&self, n: usize) -> usize {
+        self.groups.values().filter(|group| group.leader == self.nodes[n].member.id).count()
     }
 
     /// The fewest copies that any sealed partition has on nodes that are up.

@@ -133,7 +133,11 @@ impl Cluster {
         self.nodes[n].report_at = self.now.instant + self.map.report_interval();
         let me = self.nodes[n].member.id;
         let placed: Vec<_> = self.map.placed_on(me).filter(|id| self.groups.contains_key(id)).collect();
-        let led = placed.into_iter().filter_map(|id| self.lead(me, id)).collect();
+        let led: Vec<_> = placed.into_iter().filter_map(|id| self.lead(me, id)).collect();
+        let followers = led.iter().filter_map(|it| self.parent(it.partition)).flat_map(|partition| {
+            partition.replicas.iter().map(|node| (LogId::Partition(partition.id), *node))
+        });
+        let lagging = followers.filter(|(_, node)| self.node(*node).lags).collect();
         let coordinator_shards = (0..)
             .zip(self.map.coordinator_shards())
             .map(|(shard, voters)| (LogId::CoordinatorShard(shard), voters.clone()));
@@ -151,7 +155,7 @@ impl Cluster {
             zone: node.zone.clone(),
             kafka: None,
             versions: Versions { oldest: tidelog_protocol::Version::FOURTH, ..Versions::OF_THIS_BUILD },
-            lagging: Vec::new(),
+            lagging,
             boot: node.boot,
             clock: Timestamp(self.now.wall.0 + node.clock_ahead_ms),
             map_index: self.map.index(),
