@@ -18,7 +18,7 @@ mod round;
 pub use change::{
     Applied, Archival, Change, Cut, Edit, Expiry, ForcedSeal, NewStream, Plan, Registration, Replacement,
 };
-pub use controller::{Controller, Order, answer_from_map, wanted_percent};
+pub use controller::{Controller, Order, answer_from_map};
 pub use map::{
     Ancestors, COORDINATOR_SHARDS, Map, NodeInfo, SlotSizes, Standing, StoredSize, Superseded, Testator,
 };

@@ -3,17 +3,17 @@
 //! Every move narrows a difference that is wider than the thing moved, so moves come to an end. Each pauses a
 //! partition's writes for several syncs, so none is made merely for balance while its disks are slow, and no leader is
 //! moved for it while the cluster is overloaded. But a move that *relieves* a full loop is made even then, since that
-//! node's queues grow for as long as it keeps its leads. Nor are counts evened out at the cost of a loop that is the busier.
+//! node's queues grow for as long as it keeps its leads. One that stays saturated may be a weaker node, so it gives up even its share.
+//! A report shows a move only a second later, so what goes by the loops alone is one lead of a node in each tick.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidelog_protocol::wire::Reshard;
 use tidelog_protocol::{Instant, LogId, NodeId, Partition, PartitionId};
 
-use super::efforts::FULL_PERCENT;
-use super::liveness::Fitness;
+use super::liveness::{Fitness, Heard};
 use super::placement::{Host, Placer};
 use super::survey::Survey;
 use crate::Plan;
@@ -28,11 +28,14 @@ const WORTHWHILE_DIFFERENCE: f64 = 1.5;
 const MOVES_PER_TICK: usize = 8;
 /// A change of leader takes up to eight syncs. With slower ones than this, balance is not worth the pause.
 const QUICK_SYNC: Duration = Duration::from_millis(100);
-/// A full loop is relieved by nodes whose own are idle for so much more of the time.
-const RELIEF_PERCENT: f64 = 10.0;
+/// A loop that is this busy is relieved by a node whose own is idle for so much more of the time.
+const FULL_PERCENT: u8 = 85;
+const RELIEF_PERCENT: u8 = 10;
+/// No loop would notice the loss of a partition with fewer records a second.
+const LEAST_RELIEF_PER_S: f64 = 10.0;
 /// A better place for a leader gets more than its share only while its loop is less busy than this. It is well short of full, so
 /// that leads do not come and go.
-const ROOMY_PERCENT: f64 = 60.0;
+const ROOMY_PERCENT: u8 = 60;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -87,7 +90,11 @@ impl Balancer {
 fn is_cheap_to_move(survey: &Survey, partition: &Partition) -> bool {
     let mut up =
         partition.replicas.iter().filter_map(|id| survey.liveness.latest(survey.now, survey.map, *id));
-    up.all(|heard| heard.report.sync_time <= QUICK_SYNC)
+    up.all(has_quick_syncs)
+}
+
+fn has_quick_syncs(heard: &Heard) -> bool {
+    heard.report.sync_time <= QUICK_SYNC
 }
 
 fn move_replica(
@@ -127,8 +134,8 @@ pub(super) fn leaders(
     placer: &mut Placer,
     is_quiet: bool,
 ) -> Vec<(PartitionId, NodeId, NodeId)> {
-    let open = survey.map.all_open().map(|entry| &entry.partition);
-    open.filter_map(|partition| move_leader(survey, placer, partition, is_quiet))
+    let (open, mut moved) = (survey.map.all_open().map(|entry| &entry.partition), BTreeSet::new());
+    open.filter_map(|partition| move_leader(survey, placer, partition, is_quiet, &mut moved))
         .take(4 * MOVES_PER_TICK)
         .collect()
 }
@@ -138,33 +145,48 @@ fn move_leader(
     placer: &mut Placer,
     partition: &Partition,
     is_quiet: bool,
+    moved: &mut BTreeSet<NodeId>,
 ) -> Option<(PartitionId, NodeId, NodeId)> {
     let from = placer.host(survey.loads.get(partition.id)?.leader?)?;
     // Its partitions are about to roll, and a move would put that off.
     if survey.liveness.has_just_filled(survey.now, survey.map, from.id) {
         return None;
     }
-    let report = &survey.liveness.latest(survey.now, survey.map, from.id)?.report;
+    let heard_of = |host: &Host| survey.liveness.latest(survey.now, survey.map, host.id);
+    let Heard { report, at, saturated_since, .. } = heard_of(from)?;
     let is_unfit = survey.fitness(from.id) != Fitness::Fit;
-    let weight = placer.weight(survey, partition.id);
-    let cost = |host: &Host| host.effort.per_weight * weight;
-    let needs_relief = from.effort.measured >= FULL_PERCENT
-        && from.busy_percent() >= ROOMY_PERCENT
-        && !placer.is_trifling(survey, partition.id);
+    let is_idler = |to: &Heard| to.report.busy_percent.saturating_add(RELIEF_PERCENT) <= report.busy_percent;
+    let may_be_weak = saturated_since
+        .is_some_and(|since| *at - since >= survey.map.report_interval() * 3 / 2)
+        && !moved.contains(&from.id)
+        && survey.loads.get(partition.id).is_some_and(|it| it.records_per_s >= LEAST_RELIEF_PER_S);
+    let is_roomy = |to: &Heard| to.report.busy_percent < ROOMY_PERCENT;
+    // One that has lately been slow looks quick while it has little to do.
+    let may_take = |to: &Host, heard: &Heard| {
+        !survey.liveness.quarantine.is_on_probation(to.id) || is_roomy(heard) && !moved.contains(&to.id)
+    };
     // The giver's own syncs are not asked about, since its long turns pass for slow ones.
     let is_relief = |to: &Host| {
-        let heard = || survey.liveness.latest(survey.now, survey.map, to.id);
-        needs_relief
-            && !to.effort.has_stalled
-            && from.busy_percent() - to.busy_percent() >= RELIEF_PERCENT.max(cost(from) + cost(to))
-            && heard().is_some_and(|it| it.report.sync_time <= QUICK_SYNC)
-            && !report.lagging.contains(&(LogId::Partition(partition.id), to.id))
+        heard_of(to).is_some_and(|heard| {
+            let has_rested = heard.saturated_at.is_none_or(|at| survey.now - at >= survey.policy.rest);
+            // Otherwise it is its writers that fill it, and those move first.
+            let is_weaker = may_be_weak
+                && has_rested
+                && u64::from(report.writers) * 3 <= u64::from(heard.report.writers) * 4;
+            (report.busy_percent >= FULL_PERCENT && from.leads > to.leads + 1 || is_weaker)
+                && is_idler(heard)
+                && may_take(to, heard)
+                && has_quick_syncs(heard)
+                && !report.lagging.contains(&(LogId::Partition(partition.id), to.id))
+        })
     };
     let is_better = |to: &Host| match to.lead_rank.cmp(&from.lead_rank) {
-        Ordering::Less => to.effort.measured < ROOMY_PERCENT,
+        Ordering::Less => heard_of(to).is_some_and(is_roomy),
+        // A weaker node that has been relieved must not get it all back.
         Ordering::Equal => {
             from.leads > to.leads + 1 + to.leads / 4
-                && to.busy_percent() + cost(to) < ROOMY_PERCENT.max(from.busy_percent())
+                && heard_of(to).is_some_and(|it| (is_roomy(it) || is_idler(it)) && may_take(to, it))
+                && !(survey.liveness.quarantine.is_busy() && moved.contains(&to.id))
         }
         Ordering::Greater => false,
     };
@@ -179,7 +201,7 @@ fn move_leader(
     let to = replicas
         .filter(|to| (is_unfit || is_better(to)) && survey.is_steady(to.id) || is_relief(to))
         .filter(|to| is_ready(to.id))
-        .min_by_key(|to| (to.lead_rank, to.busy_percent().max(ROOMY_PERCENT) as u32, to.leads))?;
+        .min_by_key(|to| (to.lead_rank, to.leads))?;
     let is_calm =
         is_quiet && !survey.liveness.quarantine.is_overloaded() && !may_be_slow_to_elect(survey, partition);
     let is_worthwhile = is_unfit && is_quiet
@@ -187,7 +209,8 @@ fn move_leader(
             && !survey.agenda.has_failed_leader_transfer(survey.now, partition.id));
     let (from, to) = (from.id, to.id);
     (is_worthwhile && survey.is_free(partition)).then(|| {
-        placer.move_lead(from, to, weight);
+        placer.move_lead(from, to);
+        moved.extend([from, to]);
         (partition.id, from, to)
     })
 }

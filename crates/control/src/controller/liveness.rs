@@ -18,6 +18,9 @@ const SLOW_WRITE: Duration = Duration::from_millis(200);
 /// In a flood, a node's pace keeps its writes a little longer than this.
 const LONG_WRITE: Duration = Duration::from_millis(100);
 
+/// A loop that is this busy may have any amount more to do.
+const SATURATED_PERCENT: u8 = 95;
+
 /// How much a node should be given, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Fitness {
@@ -68,6 +71,9 @@ pub(super) struct Heard {
     /// When it last told of a long write, and of an overload.
     pub long_write_at: Option<Instant>,
     pub overloaded_at: Option<Instant>,
+    /// Since when every report has told of a loop that never rests, and when one last did.
+    pub saturated_since: Option<Instant>,
+    pub saturated_at: Option<Instant>,
     up_since: Instant,
     /// After a silence it has a backlog, and gets until then to work that off: as long again, within limits.
     backlog_until: Instant,
@@ -127,6 +133,10 @@ impl Liveness {
             (report.sync_time >= LONG_WRITE).then_some(now).or(same_boot.and_then(|last| last.long_write_at));
         let overloaded_at =
             report.overloaded.then_some(now).or(same_boot.and_then(|last| last.overloaded_at));
+        let is_saturated = report.busy_percent >= SATURATED_PERCENT;
+        let saturated_since =
+            is_saturated.then(|| same_boot.and_then(|it| it.saturated_since).unwrap_or(now));
+        let saturated_at = is_saturated.then_some(now).or(same_boot.and_then(|it| it.saturated_at));
         let spell = last.and_then(|last| last.full);
         let began = spell.filter(|(_, last)| now - *last < self.policy.rest).map_or(now, |(first, _)| first);
         let full = report.disk_full.then_some((began, now)).or(spell);
@@ -140,6 +150,8 @@ impl Liveness {
                 timed_at,
                 long_write_at,
                 overloaded_at,
+                saturated_since,
+                saturated_at,
                 up_since,
                 backlog_until,
                 full,

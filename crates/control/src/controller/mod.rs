@@ -11,7 +11,7 @@
 //! |---|---|
 //! | [`rolls`] | open partitions off bad nodes, at the [`repair_pace`], and capped in size and age |
 //! | [`autoscale`] | as many partitions as the load asks for |
-//! | [`balance`] | replicas spread evenly, and leaders by the loops' [`efforts`] |
+//! | [`balance`] | replicas and leaders spread evenly |
 //! | [`copies`] | every sealed file at its full count and [`spread`] out, by the [`census`] |
 //! | [`voters`] | live voters in the metadata group and the coordinator shards |
 //! | [`trail`] | the audit trail on as many nodes as vote |
@@ -38,7 +38,6 @@ mod compaction;
 mod copies;
 mod deletions;
 mod edits;
-mod efforts;
 mod exposure;
 mod far_zones;
 mod ignored_key_seqs;
@@ -77,7 +76,6 @@ use backlog::Backlog;
 use balance::Balancer;
 use census::Census;
 use copies::Copier;
-pub use efforts::wanted_percent;
 use liveness::Liveness;
 use loads::Loads;
 use placement::Placer;
@@ -127,7 +125,6 @@ pub struct Controller {
     autoscaler: Autoscaler,
     backlog: Backlog,
     balancer: Balancer,
-    efforts: efforts::Efforts,
     repair_pace: repair_pace::RepairPace,
     census: Census,
     recovery: Recovery,
@@ -158,7 +155,6 @@ impl Controller {
             autoscaler: Autoscaler::default(),
             backlog: Backlog::default(),
             balancer: Balancer::default(),
-            efforts: Default::default(),
             repair_pace: Default::default(),
             census: Census::default(),
             recovery: Recovery::default(),
@@ -274,7 +270,7 @@ impl Controller {
             self.publish_health(now.instant, map, orders);
             if self.liveness.is_warm(now.instant, map) {
                 self.autoscaler.observe(now.instant, map, &mut self.loads, elapsed);
-                self.reshard(now, map, elapsed, orders);
+                self.reshard(now, map, orders);
                 self.keep_house(now, map, elapsed, orders);
             }
         }
@@ -347,11 +343,10 @@ impl Controller {
     }
 
     /// Begins the reshards that the policies want, the most urgent first.
-    fn reshard(&mut self, now: Now, map: &Map, elapsed: Duration, orders: &mut Vec<Order>) {
+    fn reshard(&mut self, now: Now, map: &Map, orders: &mut Vec<Order>) {
         let Self { policy, liveness, loads, agenda, random, .. } = self;
         let survey = Survey::new(now, map, policy, liveness, loads, agenda);
         let placer = self.placer.insert(Placer::new(&survey, random));
-        self.efforts.tick(&survey, elapsed, placer);
         self.balancer.observe(now.instant, placer);
         // With an object store, old partitions leave the map by themselves.
         let weight = *weigh(&mut self.weight, &survey);

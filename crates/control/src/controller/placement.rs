@@ -17,7 +17,6 @@ use rand::seq::SliceRandom;
 use tidelog_protocol::wire::{Refusal, Reshard};
 use tidelog_protocol::{FastMap, FastSet, KeyHash, NodeId, Partition, PartitionId, Random, StreamId};
 
-use super::efforts::{Effort, FULL_PERCENT};
 use super::liveness::Fitness;
 use super::spread::{Candidates, Site};
 use super::survey::{Survey, Wish, parents};
@@ -25,8 +24,6 @@ use crate::{Change, Edit, Plan};
 
 /// Below this many records a second, a partition's load is too little to steer by.
 const TRICKLE_PER_S: f64 = 500.0;
-/// A partition with this part of the mean load is not worth moving for its load.
-const TRIFLING_SHARE: f64 = 1.0 / 16.0;
 /// This many bytes cost a node about as much as one more record.
 pub(super) const BYTES_PER_RECORD: f64 = 1000.0;
 /// What a replica weighs before it has any load. One with the mean load weighs twice this.
@@ -44,7 +41,6 @@ pub(super) struct Placer {
     /// In random order, which breaks ties.
     hosts: Vec<Host>,
     places: FastMap<NodeId, usize>,
-    /// That of an open partition.
     mean_work: f64,
     fit: Candidates,
 }
@@ -57,33 +53,11 @@ pub(super) struct Host {
     /// The weight of its open replicas.
     pub load: f64,
     pub leads: usize,
-    /// The weight of those.
-    pub led_weight: f64,
-    pub effort: Effort,
     pub lead_rank: LeadRank,
     zone: usize,
     machine: usize,
     /// The nodes that it shares an open partition with, and itself.
     copyset: FastSet<NodeId>,
-}
-
-impl Host {
-    /// How busy its loop will be with the leads that it is to have.
-    pub fn busy_percent(&self) -> f64 {
-        self.effort.with(self.led_weight)
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.busy_percent() >= FULL_PERCENT
-    }
-
-    fn add_lead(&mut self, weight: f64) {
-        (self.leads, self.led_weight) = (self.leads + 1, self.led_weight + weight);
-    }
-
-    fn remove_lead(&mut self, weight: f64) {
-        (self.leads, self.led_weight) = (self.leads.saturating_sub(1), self.led_weight - weight);
-    }
 }
 
 /// How good a place a node is for a leader. The least is the best.
@@ -115,24 +89,12 @@ impl Placer {
                 is_outside_leader_zones: !survey.policy.leader_zones.contains(&node.zone),
                 is_far: survey.liveness.quarantine.far.contains(id),
             };
-            let (load, leads, led_weight, effort) = Default::default();
-            hosts.push(Host {
-                id,
-                fitness,
-                load,
-                leads,
-                led_weight,
-                effort,
-                lead_rank,
-                zone,
-                machine,
-                copyset,
-            });
+            hosts.push(Host { id, fitness, load: 0.0, leads: 0, lead_rank, zone, machine, copyset });
         }
         hosts.shuffle(random);
         let places = hosts.iter().enumerate().map(|(place, host)| (host.id, place)).collect();
         let works: Vec<_> = survey.map.all_open().map(|open| work(survey, open.partition.id)).collect();
-        let mean_work = works.iter().sum::<f64>() / works.len().max(1) as f64;
+        let mean_work = TRICKLE_PER_S.max(works.iter().sum::<f64>() / works.len().max(1) as f64);
         let mut placer = Self { hosts, places, mean_work, fit: survey.candidates(Fitness::Fit) };
         placer.count_existing(survey);
         placer
@@ -169,15 +131,6 @@ impl Placer {
     /// What each of a partition's replicas adds to its node's load.
     pub fn weight(&self, survey: &Survey, partition: PartitionId) -> f64 {
         self.child_weight(survey, [partition].into_iter(), 1)
-    }
-
-    /// Whether a partition has so little of the load that no loop would notice it.
-    pub fn is_trifling(&self, survey: &Survey, partition: PartitionId) -> bool {
-        work(survey, partition) <= TRIFLING_SHARE * self.mean_work
-    }
-
-    pub fn set_effort(&mut self, id: NodeId, effort: Effort) {
-        self.update(id, |host| host.effort = effort);
     }
 
     /// Places the children of as many wishes as there is room for, and keeps their reasons.
@@ -307,7 +260,7 @@ impl Placer {
             let excused = 2.0 * NEIGHBOURS_SHARE * (host.leads as f64 + beside.leads_to_come);
             host.leads as isize - if is_beside { excused as isize } else { 0 }
         };
-        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.lead_rank, host.is_full(), leads(host))));
+        replicas.sort_by_key(|id| self.host(*id).map(|host| (host.lead_rank, leads(host))));
         self.add_new(&replicas, weight);
         replicas
     }
@@ -317,13 +270,13 @@ impl Placer {
         let weight = self.weight(survey, partition.id);
         partition.replicas.iter().for_each(|id| self.update(*id, |host| host.load -= weight));
         if let Some(leader) = leader(survey, partition) {
-            self.update(leader, |host| host.remove_lead(weight));
+            self.update(leader, |host| host.leads = host.leads.saturating_sub(1));
         }
     }
 
-    pub fn move_lead(&mut self, from: NodeId, to: NodeId, weight: f64) {
-        self.update(from, |host| host.remove_lead(weight));
-        self.update(to, |host| host.add_lead(weight));
+    pub fn move_lead(&mut self, from: NodeId, to: NodeId) {
+        self.update(from, |host| host.leads = host.leads.saturating_sub(1));
+        self.update(to, |host| host.leads += 1);
     }
 
     fn child_weight(
@@ -332,10 +285,7 @@ impl Placer {
         parents: impl Iterator<Item = PartitionId>,
         children: usize,
     ) -> f64 {
-        IDLE_WEIGHT
-            + parents.map(|id| work(survey, id)).sum::<f64>()
-                / children as f64
-                / self.mean_work.max(TRICKLE_PER_S)
+        IDLE_WEIGHT + parents.map(|id| work(survey, id)).sum::<f64>() / children as f64 / self.mean_work
     }
 
     fn add_new(&mut self, replicas: &[NodeId], weight: f64) {
@@ -349,7 +299,7 @@ impl Placer {
                 host.copyset.extend(replicas);
             });
         }
-        leader.into_iter().for_each(|id| self.update(id, |host| host.add_lead(weight)));
+        leader.into_iter().for_each(|id| self.update(id, |host| host.leads += 1));
     }
 
     fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Host)) {

@@ -45,16 +45,9 @@ fn a_node_at_half_speed_sheds_leads_until_it_has_time_and_gets_them_back_once_it
 fn a_new_controller_relieves_a_full_loop_at_once() {
     let mut cluster = cluster();
     cluster.fail_over();
-    run_with(&mut cluster, 2, 2.0);
-    assert!(cluster.leads_of(WEAK) < 7);
-}
-
-#[test]
-fn a_weak_node_does_not_get_its_leads_back_by_reshards() {
-    let mut cluster = cluster();
-    run_with(&mut cluster, 10, 2.0);
-    cluster.make_history(1);
-    assert!(cluster.leads_of(WEAK) <= 5, "{}", cluster.leads_of(WEAK));
+    let before = cluster.leads_of(WEAK);
+    run_with(&mut cluster, 3, 2.0);
+    assert!(cluster.leads_of(WEAK) < before);
 }
 
 #[test]

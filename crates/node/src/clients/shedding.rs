@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_control::{Map, Report, wanted_percent};
+use tidelog_control::{Map, Report};
 use tidelog_protocol::{Instant, NodeId};
 
 const FULL_PERCENT: u8 = 85;
@@ -42,7 +42,7 @@ struct Loop {
 impl Loop {
     /// How many writers should move from this one. It is a part of the difference, since other nodes do the same.
     fn surplus_over(self, other: Self) -> u32 {
-        let [own, others] = [self, other].map(|it| wanted_percent(it.busy_percent.into()));
+        let [own, others] = [self, other].map(|it| wanted_percent(it.busy_percent));
         // A lone writer may be all the load, unless the other node carries as many with ease.
         let may_be_the_load = self.writers < FEWEST_WRITERS && other.writers < self.writers.max(2);
         // One that is full with far fewer leads is a weaker node.
@@ -59,6 +59,11 @@ impl Loop {
             0
         }
     }
+}
+
+/// How much of its time a loop would need for all its work. One that never rests has more to do than it shows.
+fn wanted_percent(busy_percent: u8) -> f64 {
+    f64::from(busy_percent) + 2.0 * f64::from(busy_percent.saturating_sub(90))
 }
 
 /// The controller's view of every node's loop.
