@@ -13,6 +13,7 @@ from nodes import Nodes
 from programs import read, wait_for
 from test_after_an_abort import Job, values
 from test_failover import paused
+from test_known_issues import WrongLog, known_issue
 from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
@@ -121,25 +122,46 @@ def test_a_salvage_of_one_intact_folder_keeps_the_last_commit(tmp_path: Path) ->
     assert not salvage_untold_commits(tmp_path, with_offsets=False, has_backups=True)
 
 
-def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
-    store = f"file://{tmp_path}/copy"
+def lose_untold_commits(tmp_path: Path, are_archived: bool) -> tuple[str, list[Path]]:
+    """Gives a lagging copy of the store, and the folders. Three of four transactions have committed."""
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         nodes, topic = site.nodes, site.create("pay", 1, "--replicas", 1)
-        archive(site, topic)
-        with paused(*nodes.nodes):
-            shutil.copytree(tmp_path / "store", tmp_path / "copy")
+
+        def copy_the_store() -> None:
+            archive(site, topic)
+            with paused(*nodes.nodes):
+                shutil.copytree(tmp_path / "store", tmp_path / "copy")
+
+        if not are_archived:
+            copy_the_store()
+        jobs = {it: begin(site, topic, it, **{"transactional.id": it}) for it in "abcd"}
+        if are_archived:
+            copy_the_store()
         holder = nodes.leader_of(topic)
-        settings = {"client.id": client_id_that_avoids(nodes, holder)}
-        jobs = {it: begin(site, topic, it, **settings, **{"transactional.id": it}) for it in "abcd"}
-        freeze(nodes.nodes[holder]["pid"])
+        nodes.kill(holder)
+        select.select(nodes.dying, [], [], 60)
         for name in "abc":
             jobs[name].commit_transaction(60)
-        for node in range(3):
+        for node in {0, 1, 2} - {holder}:
             nodes.kill(node)
         del jobs
         for dying in nodes.dying:
             select.select([dying], [], [], 60)
         folders = [shutil.copytree(it["dir"], tmp_path / str(n)) for n, it in enumerate(nodes.nodes)]
+    return f"file://{tmp_path}/copy", folders
+
+
+@known_issue("it reads no partition that the restore has whole")
+def test_the_old_folders_count_an_untold_commit_whose_records_were_archived(tmp_path: Path) -> None:
+    store, folders = lose_untold_commits(tmp_path, are_archived=True)
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        counts = site.nodes.json("salvage", *folders, "--after", store)
+        if not any(it["commits"] for it in counts):
+            raise WrongLog(counts)
+
+
+def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+    topic, (store, folders) = "pay", lose_untold_commits(tmp_path, are_archived=False)
     with cluster(tmp_path / "new", "--restore", store) as site:
         salvage = ["salvage", *folders, "--after", store]
         assert [it["commits"] for it in site.nodes.json(*salvage) if it["stream"] == topic] == [3]
