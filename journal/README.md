@@ -279,6 +279,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [A fleet returns from an outage](a-fleet-returns.md)
 - [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
 - [Credit, and one fair queue](credit.md)
+- [One starved machine](one-starved-machine.md)
 - [Quotas](quotas.md)
 - [A short flood left the cluster collapsed](bugs/a-flood-left-the-cluster-collapsed.md)
 - [One slow node](slow-nodes.md)

@@ -1,4 +1,4 @@
-//! One machine of twelve gets half of its processor time at the day's peak: `journal/twelve-machines.md`.
+//! One machine of twelve gets half of its processor time at the day's peak: `journal/one-starved-machine.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
