@@ -34,7 +34,7 @@ The changes were not run apart. With the model, and writers shed as before, the 
 ## A model of each loop, which did not ship
 
 The controller kept a line for each loop: its busy time over the weight of what it leads. A move was reckoned in at once, so several could be made together, and no new partition was led from a full loop.
-It is a little quicker than the rule, and a hundred lines longer. It was not ready in time, and still moved leads in that overload of three nodes. The code is in `MODEL`.
+It is a little quicker than the rule, and a hundred lines longer. It was not ready in time, and still moved leads in that overload of three nodes. The code is in `250d51de`.
 
 | option | outcome |
 |---|---|

@@ -75,7 +75,7 @@ impl Config {
             batch_budget: Duration::from_millis(36),
             least_batch_interval: Duration::MAX,
             connections_for_batching: 160,
-            hop_cost: 12,
+            hop_cost: 24,
             cipher: None,
             fragment_bytes: 128 << 10,
             tuning: Tuning::default(),

@@ -1,7 +1,7 @@
 //! Who leads, follows and relays. It is what the controller and the router arrive at, worked out from numbers.
 
 /// As `Config::hop_cost`.
-const HOP_COST: usize = 12;
+const HOP_COST: usize = 24;
 
 #[derive(Clone, Copy)]
 pub struct Layout {

@@ -72,6 +72,8 @@ impl Default for Setup {
     fn default() -> Self {
         let mut config =
             Config { storage: Options::TINY, ..Config::new(Host::Node(0).address(), Vec::new()) };
+        // Sixteen nodes then have relays.
+        config.hop_cost = 12;
         // No run lasts a day, so producers expire with keys.
         config.tuning.least_producer_life = Duration::ZERO;
         config.control.keep_after_boot = secs(3);
