@@ -276,6 +276,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Overload that fed itself](overload.md)
 - [No remedy starves the writes: a lost zone, a slow zone, a fleet's return and a cut](no-remedy-starves-the-writes.md)
 - [Leads and writers go by load](leads-by-load.md)
+- [One cell for 24 nodes](one-cell-for-24-nodes.md)
 - [A fleet returns from an outage](a-fleet-returns.md)
 - [A busy node says so, and owes an answer for each batch](a-busy-node-says-so.md)
 - [Credit, and one fair queue](credit.md)

@@ -21,4 +21,4 @@ Each zone in turn was frozen for 2 s, with 2 s between, on loops that were 70% b
    A new controller trusted no node for 3 s, and a full loop's long turns passed for slow syncs, on which no lead moves.
 3. **So did pools,** 29 on one node and none on its neighbour, and they left one or two at a time.
 
-The first is the least of them: runs without a quarantine still had waits of 12 s.
+The first is the least of them: runs without a quarantine still had waits of 12 s. [Moving leads by load](../leads-by-load.md) takes that to 9 or 10.

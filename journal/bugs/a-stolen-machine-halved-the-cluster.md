@@ -37,5 +37,5 @@ A cluster is *busy* while over a third of its working loops are 60% busy, and fo
 ## What is left
 
 - Only the controller's own tests cover this, in `closed_loop/repair.rs`. They show the orders, and not the rate.
-- A follower that stays slower than its leaders falls ever further behind, and its partitions have two current replicas until the evening.
+- A follower that stays slower than its leaders fell ever further behind. [It now loses partitions](../leads-by-load.md#a-slow-follower-was-a-missing-replica).
 - The children of splits still avoid a slow node, so one that is slow through the morning holds little at the peak.

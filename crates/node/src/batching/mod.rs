@@ -201,8 +201,8 @@ impl Batcher {
         self.clients_read_at = at;
     }
 
-    pub fn on_burst_end(&mut self, from: NodeId, leg: Leg, end: BurstEnd) {
-        self.schedule.on_burst_end(from, leg, end);
+    pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
+        self.schedule.on_burst_end(from, end);
     }
 
     /// Ends the steps whose inputs have come. `readers` are the connections that are subscribed to anything.
@@ -378,11 +378,10 @@ impl Batcher {
     pub fn end_bursts(
         &mut self,
         followers: impl Iterator<Item = NodeId>,
-        leg_to: impl Fn(NodeId) -> Leg,
         tell: impl FnMut(NodeId, BurstEnd),
     ) {
         followers.for_each(|node| self.schedule.on_sent(node, Burst::Followers));
-        self.schedule.end_bursts(leg_to, tell);
+        self.schedule.end_bursts(tell);
     }
 
     /// Whether a request or an ack for `node` may wait. If so, [`take_links`](Self::take_links) will name the node.

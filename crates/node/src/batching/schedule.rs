@@ -28,7 +28,7 @@ use super::bursts::{Receivers, Senders};
 use super::clock::SharedClock;
 use super::pass::{Pass, Step};
 use super::saving::PassTimer;
-use super::stretch::{Company, Stretch};
+use super::stretch::Stretch;
 use crate::Config;
 use crate::message::{Burst, BurstEnd};
 
@@ -146,12 +146,8 @@ impl Schedule {
         let pass = self.timer.begin_interval(self.clock.instant_of(began_us));
         let is_busy = self.has_promised();
         if is_busy {
-            let company = match setting.hops {
-                _ if setting.connections < self.full_connections => Company::Few,
-                1 => Company::Crowd,
-                _ => Company::Cells,
-            };
-            self.stretch.on_pass(pass, company);
+            // Behind relays acks wait for rides, so passes cannot be timed. Nor does each node hear every wish.
+            self.stretch.on_pass(pass, setting.hops == 1 && setting.connections >= self.full_connections);
         } else {
             self.stretch.decline();
         }
@@ -169,11 +165,13 @@ impl Schedule {
     /// The interval and the beat. Intervals halve, so that nodes with different ones still send together. A node with few
     /// connections has little to gain, and serves each at once.
     fn lengths_for(&mut self, Setting { connections, nodes, .. }: Setting) -> (Duration, Duration) {
-        let least = if nodes > MOST_NODES_AT_USUAL_INTERVAL { self.usual * 3 / 2 } else { Duration::ZERO };
+        if nodes > MOST_NODES_AT_USUAL_INTERVAL {
+            return (self.usual * 3 / 2, self.usual * 3 / 2 / BEATS);
+        }
         let divisor =
             [1, 2, 4].into_iter().find(|divisor| connections * *divisor as usize >= self.full_connections);
         let Some(divisor) = divisor else { return (Duration::ZERO, Duration::ZERO) };
-        let [interval, needed] = self.stretch.agreed(self.now, self.usual / divisor).map(|it| it.max(least));
+        let [interval, needed] = self.stretch.agreed(self.now, self.usual / divisor);
         let may_wait = needed <= self.interval && self.may_put_off(interval);
         self.is_overloaded = self.stretch.is_overload(needed);
         // A full loop's steps take longer, so its peers must wait longer for them.
@@ -239,7 +237,7 @@ impl Schedule {
         self.passes.iter().any(|it| (Step::Relaying..Step::Over).contains(&it.step))
     }
 
-    pub fn on_burst_end(&mut self, from: NodeId, leg: Leg, end: BurstEnd) {
+    pub fn on_burst_end(&mut self, from: NodeId, end: BurstEnd) {
         let sent_us = end.began_us.wrapping_add(end.sent_after_us.into());
         self.heard_us = self.heard_us.max(Some(sent_us));
         if self.interval.is_zero() {
@@ -249,7 +247,7 @@ impl Schedule {
             true => LONGEST_HOP.min(self.hop + HOP_NUDGE),
             false => self.hop.saturating_sub(HOP_NUDGE),
         };
-        self.stretch.on_heard(self.now, from, leg == Leg::BetweenCells, end.wish);
+        self.stretch.on_heard(self.now, from, end.wish);
         let span_us = self.current().span_us.clone();
         if let Some(after_us) = end.again_after_us.filter(|_| span_us.contains(&end.began_us)) {
             self.is_in_step &= end.began_us.wrapping_add(after_us.into()) == span_us.end;
@@ -275,7 +273,7 @@ impl Schedule {
     }
 
     /// Calls `tell` with the ends of the bursts whose steps are over. Call it once those steps' messages are queued.
-    pub fn end_bursts(&mut self, leg_to: impl Fn(NodeId) -> Leg, mut tell: impl FnMut(NodeId, BurstEnd)) {
+    pub fn end_bursts(&mut self, mut tell: impl FnMut(NodeId, BurstEnd)) {
         for Pass { span_us, step, untold_step, .. } in &mut self.passes {
             while untold_step < step {
                 *untold_step = untold_step.next();
@@ -287,7 +285,7 @@ impl Schedule {
                         began_us: span_us.start,
                         sent_after_us: after_us(self.clock.reading_at(self.now)),
                         again_after_us: is_promised.then(|| after_us(span_us.end)),
-                        wish: self.stretch.wish_for(leg_to(to) == Leg::BetweenCells),
+                        wish: self.stretch.own(),
                     };
                     tell(to, end);
                 });

@@ -7,10 +7,6 @@
 //!
 //! A node with fewer connections has a half or a quarter of the usual interval. It affords no more, but may need up to the usual one.
 //! No interval is shorter than that unless the operator has asked for a wait.
-//!
-//! With relays, passes cannot be timed, since acks wait for rides. So no more than the usual interval is afforded. Nor does a node hear
-//! every other, but it hears its whole cell and some node of each other cell. So a cell needs what its median node does, each node tells
-//! the other cells that, and all use the most that any cell needs.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -43,22 +39,6 @@ const BUSY_LIMITS: [(u32, u32); 3] = [(65, 24), (75, MOST_NOTCHES), (85, MOST_NO
 /// The percentage for an interval that is shorter than usual, in which the waits take a larger part.
 const SHORT_BUSY_PERCENT: u32 = 55;
 
-/// What a node's wish goes by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Company {
-    Few,
-    Crowd,
-    /// A crowd, in a cluster of several cells.
-    Cells,
-}
-
-struct Heard {
-    wish: IntervalWish,
-    at: Instant,
-    /// It is of another cell, and speaks for that.
-    is_outsider: bool,
-}
-
 pub(super) struct Stretch {
     usual: Duration,
     budget: Duration,
@@ -74,15 +54,14 @@ pub(super) struct Stretch {
     passes: VecDeque<Duration>,
     /// It has none before its first review.
     own: Option<IntervalWish>,
-    heard: FastMap<NodeId, Heard>,
-    /// What the median node of this cell needs.
-    cell_needs: Duration,
+    /// Its peers' wishes, and when each was last heard.
+    heard: FastMap<NodeId, (IntervalWish, Instant)>,
 }
 
 impl Stretch {
     pub fn new(usual: Duration, budget: Duration) -> Self {
-        let (busy, busy_times, passes, own, heard, cell_needs) = Default::default();
-        Self { usual, budget, least: usual, worth: usual, busy, busy_times, passes, own, heard, cell_needs }
+        let (busy, busy_times, passes, own, heard) = Default::default();
+        Self { usual, budget, least: usual, worth: usual, busy, busy_times, passes, own, heard }
     }
 
     /// One that may go below the usual interval, to meet its budget.
@@ -92,13 +71,6 @@ impl Stretch {
 
     pub fn own(&self) -> IntervalWish {
         self.own.unwrap_or(IntervalWish { needs: Duration::ZERO, affords: self.affords_untimed() })
-    }
-
-    /// What it tells a peer.
-    pub fn wish_for(&self, is_outsider: bool) -> IntervalWish {
-        let own = self.own();
-        let needs = if is_outsider { own.needs.min(self.usual).max(self.cell_needs) } else { own.needs };
-        IntervalWish { needs, ..own }
     }
 
     /// Passes that are not timed are taken to use half of the budget.
@@ -115,32 +87,26 @@ impl Stretch {
         needs > self.usual * MOST_NOTCHES / NOTCHES
     }
 
-    pub fn on_heard(&mut self, now: Instant, from: NodeId, is_outsider: bool, wish: IntervalWish) {
-        self.heard.insert(from, Heard { wish, at: now, is_outsider });
+    pub fn on_heard(&mut self, now: Instant, from: NodeId, wish: IntervalWish) {
+        self.heard.insert(from, (wish, now));
     }
 
     /// The interval that suits the nodes which have been heard from lately, and how much of it any needs. This node's connections
     /// are `worth` an interval so long.
     pub fn agreed(&mut self, now: Instant, worth: Duration) -> [Duration; 2] {
         self.worth = worth;
-        self.heard.retain(|_, it| now - it.at < REQUEST_TIMEOUT);
+        self.heard.retain(|_, (_, at)| now - *at < REQUEST_TIMEOUT);
         if self.budget.is_zero() {
             return [worth; 2];
         }
-        let wishes = || self.heard.values().map(|it| it.wish).chain([self.own()]);
-        let needs_of = |are_outsiders| {
-            self.heard.values().filter(move |it| it.is_outsider == are_outsiders).map(|it| it.wish.needs)
-        };
-        let mut in_cell = SmallVec::<[_; 32]>::from_iter(needs_of(false).chain([self.own().needs]));
-        in_cell.sort_unstable();
-        let (cell_needs, of_others) = (in_cell[(in_cell.len() - 1) / 2], needs_of(true).max());
+        let wishes = || self.heard.values().map(|(wish, _)| *wish).chain([self.own()]);
+        let mut needs = SmallVec::<[_; 32]>::from_iter(wishes().map(|it| it.needs));
+        needs.sort_unstable();
         // One starved node must not make every record of the cluster wait that long.
-        let most_for_one = if of_others.is_some() { self.usual } else { self.notches(MOST_NOTCHES) };
-        let needs = in_cell[in_cell.len() - 1].min(most_for_one).max(cell_needs);
-        let needs = needs.max(of_others.unwrap_or_default()).min(self.notches(MOST_NOTCHES_IN_OVERLOAD));
+        let most = self.notches(MOST_NOTCHES).max(needs[(needs.len() - 1) / 2]);
+        let needs = needs[needs.len() - 1].min(most).min(self.notches(MOST_NOTCHES_IN_OVERLOAD));
         let most = if worth < self.usual { worth } else { self.most_afforded() };
         let affords = wishes().map(|it| it.affords).fold(most, Duration::min);
-        self.cell_needs = cell_needs;
         [affords.max(needs), needs].map(|length| length.max(self.least.min(worth)))
     }
 
@@ -160,7 +126,7 @@ impl Stretch {
     }
 
     /// An interval has ended, whose pass `took` this long.
-    pub fn on_pass(&mut self, took: Duration, company: Company) {
+    pub fn on_pass(&mut self, took: Duration, has_crowd: bool) {
         self.busy_times.push(std::mem::take(&mut self.busy));
         self.passes.truncate(PASSES_KEPT - 1);
         self.passes.push_front(took);
@@ -169,19 +135,8 @@ impl Stretch {
         }
         let usually_busy = *self.busy_times.select_nth_unstable(PASSES_A_REVIEW / 2).1;
         self.busy_times.clear();
-        self.own = Some(match company {
-            Company::Few => self.wish_for_few(usually_busy),
-            Company::Crowd => self.wish_for_crowd(usually_busy),
-            Company::Cells => match self.long_needs(usually_busy) {
-                needs if needs > self.usual => IntervalWish { needs, affords: self.affords_untimed() },
-                _ => self.wish_for_few(usually_busy),
-            },
-        });
-    }
-
-    fn long_needs(&self, usually_busy: Duration) -> Duration {
-        let needs = |(percent, most)| self.round_down(usually_busy * 100 / percent, self.notches(most));
-        BUSY_LIMITS.map(needs).into_iter().fold(Duration::ZERO, Duration::max)
+        self.own =
+            Some(if has_crowd { self.wish_for_crowd(usually_busy) } else { self.wish_for_few(usually_busy) });
     }
 
     fn wish_for_few(&self, usually_busy: Duration) -> IntervalWish {
@@ -196,12 +151,14 @@ impl Stretch {
         // A short interval that follows every notch would be cut short at most reviews.
         let is_noise = short_needs < self.own().needs && self.own().needs <= short_needs + self.notches(1);
         let short_needs = if is_noise { self.own().needs.min(self.usual) } else { short_needs };
+        let long_needs = BUSY_LIMITS
+            .map(|(percent, most)| self.round_down(usually_busy * 100 / percent, self.notches(most)));
         let rise = self.notches(NOTCHES_A_RISE);
         let slow_pass =
             self.slow_pass_of(PASSES_KEPT).max(self.slow_pass_of(LATEST_PASSES).saturating_sub(2 * rise));
         let risen = self.own().affords.max(self.least) + rise;
         IntervalWish {
-            needs: short_needs.max(self.long_needs(usually_busy)),
+            needs: long_needs.into_iter().fold(short_needs, Duration::max),
             affords: self.round_down(self.budget.saturating_sub(slow_pass).min(risen), self.most_afforded()),
         }
     }

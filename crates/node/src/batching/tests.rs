@@ -3,7 +3,6 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{MemberId, StreamId, Timestamp};
 
-use super::stretch::Company;
 use super::*;
 use crate::message::IntervalWish;
 use crate::testing::{Recorder, at, batch, caller, ms, write};
@@ -27,7 +26,7 @@ fn shared_us(millis: u64) -> u64 {
 /// A turn that reads the clients. It gives the ends of bursts that the last one sent.
 fn set_time(batcher: &mut Batcher, millis: u64) -> Vec<(NodeId, BurstEnd)> {
     let mut ends = Vec::new();
-    batcher.end_bursts(std::iter::empty(), |_| Leg::WithinCell, |node, end| ends.push((node, end)));
+    batcher.end_bursts(std::iter::empty(), |node, end| ends.push((node, end)));
     batcher.set_time(at(millis));
     batcher.on_clients_read(at(millis));
     batcher.begin_turn(std::iter::empty());
@@ -57,7 +56,7 @@ fn awaiting(burst: Burst) -> Batcher {
         if millis % 20 == 7 {
             [PEER, SECOND_PEER]
                 .into_iter()
-                .for_each(|peer| batcher.on_burst_end(peer, Leg::WithinCell, end_of(burst, millis)));
+                .for_each(|peer| batcher.on_burst_end(peer, end_of(burst, millis)));
         }
     }
     batcher
@@ -175,12 +174,8 @@ fn a_node_that_wakes_late_or_has_yet_to_read_its_clients_still_takes_their_write
 #[test]
 fn intervals_follow_the_peer_whose_clock_is_furthest_ahead() {
     let mut batcher = busy(1);
-    batcher.on_burst_end(
-        PEER,
-        Leg::WithinCell,
-        BurstEnd { sent_after_us: 5000, ..end_of(Burst::Leaders, 147) },
-    );
-    batcher.on_burst_end(SECOND_PEER, Leg::WithinCell, end_of(Burst::Leaders, 47));
+    batcher.on_burst_end(PEER, BurstEnd { sent_after_us: 5000, ..end_of(Burst::Leaders, 147) });
+    batcher.on_burst_end(SECOND_PEER, end_of(Burst::Leaders, 47));
     set_time(&mut batcher, 107);
     hold(&mut batcher, 1, [batch(1)]);
     assert_eq!(release_time(&mut batcher, |it| !it.take_writes().is_empty()), 122);
@@ -207,7 +202,7 @@ fn the_log_waits_for_the_other_leaders_entries_for_a_beat_at_most() {
         let is_written = |it: &mut Batcher| {
             for peer in [PEER, SECOND_PEER].into_iter().filter(|_| it.now == at(peers_at)).collect::<Vec<_>>()
             {
-                it.on_burst_end(peer, Leg::WithinCell, end_of(Burst::Followers, 127));
+                it.on_burst_end(peer, end_of(Burst::Followers, 127));
             }
             !it.holds_log(unsynced_bytes)
         };
@@ -219,10 +214,8 @@ fn the_log_waits_for_the_other_leaders_entries_for_a_beat_at_most() {
 fn a_crowds_interval_is_what_the_budget_leaves_after_the_slowest_nodes_pass() {
     let interval_with = |(pass_ms, peer_affords_ms): (u64, u64)| {
         let mut stretch = stretch::Stretch::new(ms(16), ms(32));
-        (0..200).for_each(|number| {
-            stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms }), Company::Crowd)
-        });
-        stretch.on_heard(at(0), PEER, false, IntervalWish { affords: ms(peer_affords_ms), needs: ms(16) });
+        (0..200).for_each(|number| stretch.on_pass(ms(if number % 20 == 0 { 100 } else { pass_ms }), true));
+        stretch.on_heard(at(0), PEER, IntervalWish { affords: ms(peer_affords_ms), needs: ms(16) });
         [at(100), at(2000)].map(|now| stretch.agreed(now, ms(16))[0].as_millis())
     };
     assert_eq!(
@@ -236,7 +229,7 @@ fn interval_of_loop((least_ms, busy_ms, budget_ms): (u64, u64, u64)) -> u128 {
     let mut stretch = stretch::Stretch::new(ms(16), ms(budget_ms));
     for _ in 0..50 {
         stretch.on_turn_ended(ms(busy_ms));
-        stretch.on_pass(ms(30), if least_ms == 16 { Company::Crowd } else { Company::Few });
+        stretch.on_pass(ms(30), least_ms == 16);
     }
     stretch.agreed(at(0), ms(least_ms))[0].as_millis()
 }
@@ -253,44 +246,12 @@ fn only_an_overload_of_most_nodes_gets_the_longest_interval() {
         let mut stretch = stretch::Stretch::new(ms(16), ms(36));
         for peer in 0..4 {
             let needs = ms(if peer < full_peers { 48 } else { 16 });
-            stretch.on_heard(at(0), NodeId(peer), false, IntervalWish { needs, affords: ms(16) });
+            stretch.on_heard(at(0), NodeId(peer), IntervalWish { needs, affords: ms(16) });
         }
         stretch.agreed(at(0), ms(16))[0].as_millis()
     };
     assert_eq!([0, 1, 2, 3].map(interval_with), [16, 28, 28, 48]);
     assert_eq!([(16, 30, 36), (16, 99, 36)].map(interval_of_loop), [35, 48]);
-}
-
-/// Each node hears its own cell, and the node of its rank in each other cell.
-#[test]
-fn all_cells_keep_the_interval_that_the_fullest_one_needs() {
-    let intervals_with = |(full_nodes, busy_ms): (u64, u64)| {
-        let mut nodes = Vec::from_iter((0..9).map(|_| stretch::Stretch::new(ms(16), ms(36))));
-        for (id, node) in (0..).zip(&mut nodes) {
-            for _ in 0..20 {
-                node.on_turn_ended(ms(if id < full_nodes { busy_ms } else { 1 }));
-                node.on_pass(ms(60), Company::Cells);
-            }
-        }
-        for _ in 0..2 {
-            for (from, to) in (0..81).map(|pair| (pair / 9, pair % 9)).filter(|(from, to)| from != to) {
-                let is_outsider = from / 3 != to / 3;
-                if !is_outsider || from % 3 == to % 3 {
-                    let wish = nodes[from].wish_for(is_outsider);
-                    nodes[to].on_heard(at(0), NodeId(from as u64), is_outsider, wish);
-                    nodes[to].agreed(at(0), ms(16));
-                }
-            }
-        }
-        let mut intervals =
-            Vec::from_iter(nodes.iter_mut().map(|it| it.agreed(at(0), ms(16))[0].as_millis()));
-        intervals.dedup();
-        intervals
-    };
-    assert_eq!(
-        [(0, 0), (1, 99), (2, 16), (2, 99), (9, 99)].map(intervals_with),
-        [[16], [16], [24], [48], [48]]
-    );
 }
 
 #[test]
@@ -300,7 +261,7 @@ fn in_overload_a_late_request_waits_for_the_next_interval() {
         set_time(&mut batcher, 107);
         let wish = IntervalWish { needs: ms(needs_ms), affords: ms(20) };
         for peer in [PEER, SECOND_PEER] {
-            batcher.on_burst_end(peer, Leg::WithinCell, BurstEnd { wish, ..end_of(Burst::Followers, 107) });
+            batcher.on_burst_end(peer, BurstEnd { wish, ..end_of(Burst::Followers, 107) });
         }
         for millis in 108..=128 {
             set_time(&mut batcher, millis);
@@ -317,7 +278,7 @@ fn a_target_wait_shortens_the_interval_until_the_loop_is_over_half_full() {
         let mut stretch = stretch::Stretch::new(ms(16), ms(wait_ms)).down_to(ms(wait_ms / 5));
         for _ in 0..1000 {
             stretch.on_turn_ended(ms(busy_ms));
-            stretch.on_pass(ms(pass_ms), Company::Crowd);
+            stretch.on_pass(ms(pass_ms), true);
         }
         stretch.agreed(at(0), ms(16))[0].as_millis()
     };
@@ -337,7 +298,7 @@ fn overlapping_passes_each_wait_for_their_own_bursts() {
         batcher.hold_proposal(write(ME));
         if millis % 4 == 0 {
             let end = BurstEnd { again_after_us: Some(4000), ..end_of(Burst::Leaders, millis - 5) };
-            batcher.on_burst_end(PEER, Leg::WithinCell, end);
+            batcher.on_burst_end(PEER, end);
         }
         set_time(&mut batcher, millis);
         proposed.extend((!batcher.take_proposals().is_empty() && millis >= 1010).then_some(millis));
@@ -356,8 +317,7 @@ fn a_full_loop_with_few_connections_gets_the_usual_interval_at_most() {
 fn a_short_spell_of_slower_passes_shortens_the_interval_only_if_they_are_far_slower() {
     let interval_after = |spell_ms| {
         let mut stretch = stretch::Stretch::new(ms(16), ms(36));
-        (0..200)
-            .for_each(|number| stretch.on_pass(ms(if number < 190 { 10 } else { spell_ms }), Company::Crowd));
+        (0..200).for_each(|number| stretch.on_pass(ms(if number < 190 { 10 } else { spell_ms }), true));
         stretch.agreed(at(0), ms(16))[0].as_millis()
     };
     assert_eq!([10, 14, 20].map(interval_after), [26, 26, 20]);
@@ -534,7 +494,7 @@ fn a_leader_waits_for_a_promised_burst_but_only_once_for_a_peer_that_is_silent_o
             let times = (began_at..began_at + 20).filter(|millis| {
                 set_time(&mut batcher, *millis);
                 for peer in [PEER, SECOND_PEER].into_iter().filter(|_| *millis == peers_at) {
-                    batcher.on_burst_end(peer, Leg::WithinCell, end_of(Burst::Leaders, began_at));
+                    batcher.on_burst_end(peer, end_of(Burst::Leaders, began_at));
                 }
                 !batcher.take_proposals().is_empty()
             });

@@ -436,12 +436,7 @@ impl Node {
         self.cx.peers.take_notified().for_each(|node| self.batcher.hold_direct_ack(node));
         self.batcher.take_links().for_each(|node| self.cx.peers.flush_soon(node));
         let followers = self.cx.peers.take_followers().into_iter();
-        let Context { router, peers, .. } = &mut self.cx;
-        self.batcher.end_bursts(
-            followers,
-            |node| router.leg_to(node),
-            |node, end| peers.post(node, PeerMessage::BurstEnd(end)),
-        );
+        self.batcher.end_bursts(followers, |node, end| self.cx.peers.post(node, PeerMessage::BurstEnd(end)));
         if self.batcher.holds_log(self.cx.store.unsynced_bytes()) {
             self.cx.store.hold_wal_write();
         }

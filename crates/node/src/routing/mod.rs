@@ -22,7 +22,6 @@ pub(crate) use self::cells::Cells;
 pub(crate) use self::parking::Parking;
 pub(crate) use self::passed_on::PassedOn;
 use self::scouting::Scouting;
-use crate::batching::Leg;
 use crate::health::{Detector, Status};
 use crate::message::MAX_HOPS;
 
@@ -256,10 +255,6 @@ impl Router {
     /// Whether `node` is reached without a relay.
     pub fn is_neighbour(&self, node: NodeId) -> bool {
         self.topology.relays_to(node).is_empty()
-    }
-
-    pub fn leg_to(&self, node: NodeId) -> Leg {
-        if self.is_neighbour(node) { Leg::WithinCell } else { Leg::BetweenCells }
     }
 }
 

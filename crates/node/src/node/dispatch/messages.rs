@@ -19,7 +19,7 @@ impl Node {
                 self.cx.router.on_request(now, request.caller.node, from);
                 self.route(request);
             }
-            PeerMessage::BurstEnd(end) => self.batcher.on_burst_end(from, self.cx.router.leg_to(from), end),
+            PeerMessage::BurstEnd(end) => self.batcher.on_burst_end(from, end),
             PeerMessage::Answer(caller, mut answer) => {
                 match &mut answer {
                     Answer::Acks(acks) => {

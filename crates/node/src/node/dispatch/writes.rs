@@ -138,7 +138,7 @@ impl Node {
         if !self.cx.peers.has_room_to_relay(to) {
             return self.push_back_on(&request);
         }
-        let leg = self.cx.router.leg_to(to);
+        let leg = self.leg_to(to);
         if request.caller.relay == Some(self.cx.me) && leg == Leg::BetweenCells && !request.is_question() {
             // The entry node took the leader to be in this cell.
             let hint = PeerMessage::Leader(LogId::Partition(request.partition()), to);
@@ -222,7 +222,7 @@ impl Node {
         if !is_saved || !cx.peers.health().is_within_reach(to) {
             cx.post_or_detour(to, 0, message);
         } else if caller.relay.is_some() || !cx.router.is_neighbour(to) {
-            self.send(to, Traffic::Ack(self.cx.router.leg_to(to)), message);
+            self.send(to, Traffic::Ack(self.leg_to(to)), message);
         } else if cx.peers.enqueue(to, message) {
             self.batcher.hold_direct_ack(to);
         }
@@ -269,5 +269,9 @@ impl Node {
         if self.cx.peers.enqueue(to, message) && !self.batcher.hold_link(to, traffic) {
             self.cx.peers.flush_soon(to);
         }
+    }
+
+    fn leg_to(&self, node: NodeId) -> Leg {
+        if self.cx.router.is_neighbour(node) { Leg::WithinCell } else { Leg::BetweenCells }
     }
 }
