@@ -1,7 +1,7 @@
-//! The draft of a cluster version that has yet to be released.
+//! The drafts that cluster version 6 went through before its release.
 //!
-//! Such a version's formats may still change, and nothing converts one draft's data to the next. So folders, objects and
-//! greetings say which draft they are of, and any other is refused before anything is written.
+//! Nothing converts one draft's data to the next. So folders, objects and greetings say which draft they are of, and any but
+//! the released one is refused before anything is written.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Draft(pub u16);
 
 impl Draft {
-    /// Raise it with each change to a format of that version, on disk, in the store or on the wire. At the release it stays as it is.
+    /// The released one. It never changes: a new format takes a new cluster version.
     pub const OF_THIS_BUILD: Self = Self(3);
 
     /// Whether this build can use what is of this draft.

@@ -132,26 +132,3 @@ fn golden_formats_of_records() {
         .text("a group's shard", GroupKey { stream: StreamId(1), name: "billing".into() }.shard(u32::MAX))
         .check("records", Versions::OF_THIS_BUILD.newest.0);
 }
-
-/// `scripts/golden` takes in any change to an unreleased version, but data that a build has stored must be refused by the next.
-#[test]
-fn a_change_to_what_is_stored_has_a_new_draft() {
-    const WIRE: [&str; 2] = ["clients.txt", "nodes.txt"];
-    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/golden");
-    let mut unreleased = std::collections::BTreeSet::new();
-    for path in std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.extension().is_some_and(|it| it == "txt") && !WIRE.iter().any(|it| path.ends_with(it)) {
-            let text = std::fs::read_to_string(&path).unwrap();
-            unreleased.extend(text.lines().filter_map(|line| line.strip_prefix("6 ")).map(String::from));
-        }
-    }
-    assert!(!unreleased.is_empty());
-    let checksum = tidelog_protocol::codec::checksum(Vec::from_iter(unreleased).join("\n").as_bytes());
-    let line = format!("{} = \"{checksum:08x}\"", tidelog_protocol::Draft::OF_THIS_BUILD.0);
-    assert!(
-        std::fs::read_to_string(folder.join("drafts.toml")).unwrap().lines().last() == Some(&line),
-        "the stored formats of cluster version 6 have changed, and tests/golden/drafts.toml does not end with `{line}`. Raise \
-         Draft::OF_THIS_BUILD, run scripts/golden, and add the line that this test then gives. Only if no build of this draft has \
-         stored anything that is kept may its line be replaced instead"
-    );
-}

@@ -1,5 +1,5 @@
-//! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, two others at 3, 4ed45362 at 4 and
-//! 9d3d730a at 5. `scripts/golden-data` says what is in them.
+//! Folders, a store and checkpoints that real builds wrote: 0aab3ce at cluster version 2, two others at 3, 4ed45362 at 4,
+//! 9d3d730a at 5 and release 0.4.0 at 6. `scripts/golden-data` says what is in them.
 
 use std::fs;
 use std::io::{Read, Write as _};
@@ -14,8 +14,9 @@ use tidelog_protocol::{Partitioner, Slots, frame, wire};
 use crate::support::secured::make_certs;
 use crate::support::{TestCluster, eventually, exchange};
 
-const BUILDS: [&str; 5] = ["0aab3ce", "bfbccf96", "cec5bfce", "4ed45362", "9d3d730a"];
-const WITH_TRANSACTIONS: [&str; 2] = [BUILDS[3], BUILDS[4]];
+const BUILDS: [&str; 6] = ["0aab3ce", "bfbccf96", "cec5bfce", "4ed45362", "9d3d730a", "0.4.0"];
+const MIGRATED: &[&str] = BUILDS.split_at(5).0;
+const WITH_TRANSACTIONS: &[&str] = BUILDS.split_at(3).1;
 
 fn unpacked(build: &str) -> TestCluster {
     let archive = format!("{}/../../tests/golden/{build}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -36,9 +37,9 @@ fn on_folders_of(build: &str) -> TestCluster {
     cluster
 }
 
-fn for_each_build(test: fn(&str)) {
+fn for_each_build(builds: &[&str], test: fn(&str)) {
     std::thread::scope(|scope| {
-        for build in BUILDS {
+        for &build in builds {
             std::thread::Builder::new().name(build.into()).spawn_scoped(scope, move || test(build)).unwrap();
         }
     });
@@ -92,7 +93,7 @@ fn expect_only_what_was_committed(cluster: &TestCluster, build: &str) {
 
 #[test]
 fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
-    for_each_build(|build| {
+    for_each_build(&BUILDS, |build| {
         let mut cluster = on_folders_of(build);
         (0..3).for_each(|node| cluster.start(node).unwrap());
         expect_everything(&cluster, "folders");
@@ -125,7 +126,7 @@ fn a_file_that_is_sent_again_after_the_migration_delivers_nothing_and_a_changed_
 
 #[test]
 fn the_store_of_an_earlier_build_is_restored_with_nothing_lost() {
-    for_each_build(|build| {
+    for_each_build(&BUILDS, |build| {
         let mut cluster = unpacked(build);
         let url = format!("file://{}/archiving/store", cluster.folder().display());
         let said = cluster.up_with(&["--json".into(), "--restore".into(), url]).unwrap();
@@ -157,7 +158,7 @@ fn secured_nodes_migrate_too() {
 
 #[test]
 fn a_node_leaves_an_old_folder_as_it_is_until_most_voters_run_this_build() {
-    for_each_build(|build| {
+    for_each_build(MIGRATED, |build| {
         let mut cluster = on_folders_of(build);
         let dir = cluster.nodes()[0].dir.clone();
         let contents = || {
