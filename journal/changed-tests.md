@@ -1063,3 +1063,8 @@ A bound on the holes by the count of resends was the other option, and would hav
 | `compacted_disasters/backups.rs`, as a second reader found it | Its rework was as strict but for one case. The first rescue of a lost commit had run whether or not the child was absorbed, and had come to skip the seeds in which it was. It now plays both. The former known issue demanded a whole rescue with no table left. It demands that still if the child was not absorbed, and otherwise a refusal that keeps the file, which is the fix |
 
 A draft of a compacted topic's restore from a cut had failed at the jump of offsets. That was the model: it numbered changes by their slot offsets. With the model that outlasts losses it passes.
+
+## The audit's van in a disaster
+
+`every-api-restore` and `life-after-a-restore` failed: their numbered van was refused for good after the loss. It named no predecessors and never resent, and the rule now lets a silent van pass a gap only once it has repeated its lowest refused reading.
+It now names predecessors, as the manual asks, under the same limit of 20 s. So the audit no longer has a silent van in a disaster, which only the simulator's scenarios play. No second reader has checked that.

@@ -1,6 +1,5 @@
 """Every API's writers and readers, left running through a restore or a forced seal. checks/disasters.py judges them."""
 
-import itertools
 import json
 import time
 from collections import Counter
@@ -30,8 +29,8 @@ class Disaster(EveryApi):
         return write
 
     def _number(self):
-        """A van that numbers its readings, and forgets each once it is told that it is saved."""
-        sent, numbers = [], {}
+        """A van that numbers its readings and names their predecessors. It forgets each once that has its answer."""
+        sent, latest = [], {}
 
         def on_line(line):
             if "outcome" in (answer := json.loads(line)):
@@ -40,8 +39,11 @@ class Disaster(EveryApi):
         producer = self._spawn("cli", "produce", on_line)
         while self._is_writing:
             sent.append(write := self._begin("numbered", api="cli"))
-            number = next(numbers.setdefault(write["key"], itertools.count(1)))
-            producer.send([{"key": write["key"], "value": value_of(write["mark"], write["size"]), "key_seq": number}])
+            number, previous = latest.get(write["key"], (0, None))
+            latest[write["key"]] = number + 1, write
+            is_awaited = previous and not previous.get("outcome")
+            numbers = {"key_seq": number + 1, "key_seq_after": number if is_awaited else "none"}
+            producer.send([{"key": write["key"], "value": value_of(write["mark"], write["size"]), **numbers}])
             time.sleep(TICK_S / 5)
         drain(self._record, producer)
 
