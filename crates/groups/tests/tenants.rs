@@ -157,6 +157,17 @@ fn a_staged_offset_holds_a_groups_name_until_its_transaction_ends() {
 }
 
 #[test]
+fn an_offset_that_was_staged_before_a_loss_counts_once_its_coordinator_has_committed() {
+    let mut shard = Shard::new();
+    assert_eq!(shard.stage("clicks", "etl", 1, 1), DONE);
+    let new_history = shard.coordinator.raise_fences(1);
+    shard.turn(Duration::ZERO, vec![new_history]);
+    assert_eq!(shard.shard.first_fence(), 1);
+    shard.tell("etl", 1, Some(Outcome::Committed)).unwrap();
+    assert_eq!(shard.commit("orders", "etl"), Err(group::Error::Unauthorized), "the group has no offset");
+}
+
+#[test]
 fn transactions_grow_a_tenants_groups_no_further_than_commits_do() {
     for are_open_together in [false, true] {
         let mut shard = Shard::new();
