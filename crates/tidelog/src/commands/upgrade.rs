@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tidelog_protocol::Version;
 use tidelog_protocol::timing::HEARTBEAT;
 use tidelog_protocol::wire::AdminChange;
+use tidelog_protocol::{Version, Versions};
 use tokio::time::Instant;
 
 use crate::session::Session;
@@ -23,7 +23,8 @@ pub struct Args {
 
 pub async fn run(Args { to, skip_reading, session }: Args) -> Result<()> {
     let admin = session.admin()?;
-    let version = Version(to).max(admin.status().await?.version);
+    // A cluster that has yet to migrate may have done so by the time that it is asked.
+    let version = Version(to).max(Versions::OF_THIS_BUILD.migrated(admin.status().await?.version));
     admin.upgrade(version).await?;
     for name in skip_reading {
         let (topic, routes) = admin.routes_afresh(&name).await?;

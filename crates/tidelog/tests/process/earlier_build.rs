@@ -96,6 +96,7 @@ fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
     for_each_build(&BUILDS, |build| {
         let mut cluster = on_folders_of(build);
         (0..3).for_each(|node| cluster.start(node).unwrap());
+        assert_eq!(cluster.tidelog("upgrade --to 4 --timeout 60 --json").json()["version"], 6);
         expect_everything(&cluster, "folders");
         expect_only_what_was_committed(&cluster, build);
         assert_eq!(cluster.status().unwrap()["version"], 6);
@@ -105,7 +106,6 @@ fn the_folders_of_an_earlier_build_migrate_with_nothing_lost() {
         cluster.expect_healthy();
         assert_eq!(read(&cluster, "s"), Vec::from_iter(0..310));
         expect_only_what_was_committed(&cluster, build);
-        assert_eq!(cluster.tidelog("upgrade --to 4 --json").json()["version"], 6);
     });
 }
 
