@@ -394,7 +394,8 @@ impl LostCommit {
             s.start(node);
         }
         s.wait(secs(20));
-        give_up(s, self.child);
+        let is_given_up = give_up(s, self.child);
+        s.expect(Promise::Scenario, is_given_up, "it cannot be given up");
     }
 
     fn rescue_and_read(&self, s: &mut Stage, kept: u64) {
@@ -403,7 +404,8 @@ impl LostCommit {
         s.accept_torn_transactions();
         ask_to_keep(s, &[self.id]);
         if kept == 0 {
-            give_up(s, self.id);
+            let is_given_up = give_up(s, self.id);
+            s.expect(Promise::Saved, is_given_up, format_args!("it ends at {}", end(s, self.id)));
         }
         s.accept_torn_transactions();
         s.until_healthy();
@@ -415,14 +417,17 @@ impl LostCommit {
     }
 }
 
-/// The holders look for other generations of it only while an operator asks.
-fn give_up(s: &mut Stage, id: PartitionId) {
+/// The holders look for other generations of it only while an operator asks. Says whether it ends up empty.
+fn give_up(s: &mut Stage, id: PartitionId) -> bool {
     let deadline = s.now() + secs(60);
     while sealed(s, id).ending.is_some_and(|it| it.position.index > 0) {
         s.change(AdminChange::ForceSeal(World::TRANSACTIONS.into(), id));
         s.wait(secs(2));
-        s.expect(Promise::Scenario, s.now() < deadline, "it cannot be given up");
+        if s.now() >= deadline {
+            return false;
+        }
     }
+    true
 }
 
 #[test]
