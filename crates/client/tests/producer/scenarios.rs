@@ -265,8 +265,13 @@ fn a_key_seq_that_was_given_up_can_be_sent_again() {
     let (mut world, producer) = start(1);
     world.unreachable.insert(PartitionId(1));
     world.submit(producer, Write::new("van", "x").key_seq(5).deadline(SOON));
-    world.submit(producer, Write::new("van", "x").key_seq(6));
+    let later = world.submit(producer, Write::new("van", "x").key_seq(6));
     world.run_ms(200);
+    let outcome = world.outcomes.get(&later.unwrap());
+    assert!(matches!(
+        outcome,
+        Some(Outcome::Unknown(Reason::EarlierGivenUp) | Outcome::Refused(Reason::EarlierGivenUp))
+    ));
     world.unreachable.clear();
     let again = world.submit(producer, Write::new("van", "x").key_seq(5));
     world.run_ms(1000);

@@ -22,3 +22,15 @@ impl Appender {
         self.date(state, wall) - wall > CLOCK_SKEW
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{Appender, State, Timestamp};
+
+    #[test]
+    fn a_clock_that_has_gone_back_dates_no_record_before_the_last() {
+        let mut state = State::default();
+        state.last_saved_at = Timestamp(5000);
+        assert_eq!(Appender::default().date(&state, Timestamp(1000)), Timestamp(5000));
+    }
+}
