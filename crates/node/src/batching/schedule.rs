@@ -144,6 +144,8 @@ impl Schedule {
         let follows_on = was_batching && aligned_us <= ended_us;
         let began_us = if follows_on { ended_us } else { aligned_us };
         let pass = self.timer.begin_interval(self.clock.instant_of(began_us));
+        // One that overruns has mostly waited for a reshard or a late peer, and a shorter interval would not have helped it.
+        let (has_overrun, pass) = (pass > self.interval, pass.min(self.interval.max(self.usual)));
         let is_busy = self.has_promised();
         if is_busy {
             // Behind relays acks wait for rides, so passes cannot be timed. Nor does each node hear every wish.
@@ -158,7 +160,7 @@ impl Schedule {
         let span_us = began_us..aligned_us.wrapping_add(self.interval.as_micros() as u64);
         self.passes.push_back(Pass::new(span_us, Step::Reading, self.now));
         self.takes_writes = setting.polls_clients || self.now < self.began_at() + self.beat;
-        (self.is_in_step, self.passes_overlap) = (is_busy, is_busy && pass > self.interval);
+        (self.is_in_step, self.passes_overlap) = (is_busy, is_busy && has_overrun);
         self.senders.iter_mut().for_each(Senders::begin_interval);
     }
 
