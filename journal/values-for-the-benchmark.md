@@ -80,4 +80,4 @@ The generator probably has the rest, since it now cuts each value once and print
 
 **A CPU-second carries half as much again as the base's, where the aim is twice.** With files in memory [the same peak](a-lighter-loop.md#timings) saved 3 million a second, so those runs flatter it.
 
-**The short day has become 9% dearer,** and that is not traced. It was level at 196ec1c2. Its values are random and its load is light, so look first at overlapping intervals, and at how leaders now judge rows.
+**The short day has become 9% dearer.** It was level at 196ec1c2. [Its interval had become shorter](the-day-and-the-peak-again.md), and files in memory do not flatter the peak after all.
