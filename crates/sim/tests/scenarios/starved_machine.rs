@@ -140,7 +140,7 @@ fn pools_keep_up_with_slow_commits_on_hosts_that_withhold_a_third_of_the_time() 
             s.withhold_processor(node, ms(50 + 3 * node as u64), ms(100 + 7 * node as u64));
         }
         s.slow_all_disks(ms(100));
-        day.go_on(s, secs(5));
+        day.go_on(s, secs(10));
         let longest = day.longest_wait(s);
         s.expect(Promise::Overload, longest <= Some(ms(1500)), format_args!("a write waits for {longest:?}"));
     });
