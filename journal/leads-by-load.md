@@ -54,6 +54,9 @@ Each is one seed, and the moves are the elections beyond the 80 of the lost zone
 When a zone was lost 16 s later, commits needed that node, and half of all writes were still waiting after 46 s. No roll could end that, since a seal is a commit too.
 Such a node's partitions now roll, one in each round of repair, until it keeps up with the rest.
 
+**That is not enough.** On six nodes, with one at a sixth of its speed, its neighbour took the replicas and was 85% busy after 7 of 24, which stopped repair. Writes still waited for over 30 s on three seeds of three.
+A roll in every tick, whatever the loops, gave 2.7 s on one seed and over 40 on two. We did not trace those, and did not keep it. It is a known issue.
+
 ## What is left
 
 - Nodes that share one partition mostly share all, so a weak node's leads go to two others. Those then shed their writers, and no more.

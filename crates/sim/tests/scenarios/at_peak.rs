@@ -72,11 +72,13 @@ impl Peak {
 
 /// At about 60, four nodes are just full.
 fn slow_the_loops(s: &mut Stage, cost: u32) {
-    for node in s.nodes() {
-        s.starve(node, Duration::from_nanos(250) * cost / 100);
-        s.share_loop_by_bytes(node);
-        s.starve_as_leader(node, Duration::from_micros(800) * cost / 100);
-    }
+    s.nodes().for_each(|node| slow_the_loop(s, node, cost));
+}
+
+fn slow_the_loop(s: &mut Stage, node: usize, cost: u32) {
+    s.starve(node, Duration::from_nanos(250) * cost / 100);
+    s.share_loop_by_bytes(node);
+    s.starve_as_leader(node, Duration::from_micros(800) * cost / 100);
 }
 
 /// The nodes of a zone that the controller is not in.
@@ -151,5 +153,26 @@ fn a_cut_on_slow_disks_holds_writes_for_under_fourteen_syncs() {
             longest <= Some(14 * sync),
             format_args!("a write waits for {longest:?}"),
         );
+    });
+}
+
+/// `journal/leads-by-load.md#a-slow-follower-was-a-missing-replica`
+#[test]
+#[should_panic(expected = "a write waits")]
+fn known_issue_a_lost_zone_leaves_writes_waiting_for_a_node_too_slow_to_follow() {
+    cluster().play(|s| {
+        let mut peak = Peak::begin(s);
+        slow_the_loops(s, 46);
+        peak.go_on(s, secs(2));
+        let lost = other_zone(s);
+        let weak = (lost[0] + 1) % ZONES + ZONES;
+        slow_the_loop(s, weak, 6 * 46);
+        peak.go_on(s, secs(16));
+        let began = s.now();
+        lost.iter().for_each(|node| s.pause(Host::Node(*node)));
+        peak.go_on(s, secs(6));
+        let longest = peak.waits(s, began).pop();
+        s.expect(Promise::Majority, longest <= Some(secs(5)), format_args!("a write waits for {longest:?}"));
+        slow_the_loops(s, 0);
     });
 }
