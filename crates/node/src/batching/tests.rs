@@ -340,6 +340,22 @@ fn no_interval_is_cut_much_short_while_they_lengthen() {
 }
 
 #[test]
+fn passes_that_overrun_leave_the_interval_half_of_the_budget() {
+    let (mut batcher, mut net) = (batcher(|it| it.connections_for_batching = 0), Recorder::default());
+    let conn = net.accept();
+    for millis in 7..5000 {
+        batcher.set_time(at(millis));
+        hold(&mut batcher, conn.0, [batch(1)]);
+        batcher.hold_link(PEER, Traffic::Request(Leg::WithinCell));
+        (0..2).for_each(|_| _ = set_time(&mut batcher, millis));
+        batcher.take_writes();
+        send_answers(&mut batcher, &mut net);
+        batcher.take_links().count();
+    }
+    assert_eq!(batcher.interval(), ms(18));
+}
+
+#[test]
 fn new_routes_follow_the_acks_of_a_batch_whose_epoch_is_old() {
     // One that has missed very many is sent only those after the stream's own epoch, which are none.
     for (missed, skipped) in [(0, None), (1, Some(0)), (1000, Some(1000))] {
