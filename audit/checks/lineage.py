@@ -123,13 +123,19 @@ def _span(partitions):
 @check("P1")
 def a_partition_has_a_record_at_every_offset(h):
     """So no record is out of reach, even one whose producer got no answer. A kept resend takes an offset too."""
-    offsets = {}
+    offsets, numbered = {}, {(each.value, each.key_seq) for each in h.writes if each.key_seq is not None}
     for each in h.log:
         offsets.setdefault(each.partition, []).append(each.offset)
     for kept in (reading for event in h.of("kept") for reading in event["readings"]):
         original = h.stored.get(kept["value"])
         if not (original and original.key == kept["key"] and original.offset < kept["offset"]):
             yield f"{kept} is kept from readers, and is no resend of a record that they get"
+        if (kept["value"], kept.get("key_seq")) not in numbered:
+            yield f"{kept} was never sent with that number"
+        if h.partitions:
+            first, last = _hashes(h.partitions[kept["partition"]]) if kept["partition"] in h.partitions else (1, 0)
+            if not first <= key_hash(kept["key"]) <= last:
+                yield f"{kept} is in no partition of its key"
         offsets.setdefault(kept["partition"], []).append(kept["offset"])
     for each in h.partitions.values():
         found, start, end = (sorted(offsets.get(each["id"], [])), each["start_offset"], each["end_offset"])

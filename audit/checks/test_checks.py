@@ -241,7 +241,7 @@ class Checks(unittest.TestCase):
             events["kept"] = {"t": 9, "kind": "kept", "readings": list(kept)}
             return list(CHECKS["a_partition_has_a_record_at_every_offset"][1](history(events)))
 
-        resend = {"key": NUMBERED, "value": "n1", "partition": 2, "offset": 4}
+        resend = {"key": NUMBERED, "value": "n1", "key_seq": 1, "partition": 2, "offset": 4}
         self.assertEqual(breaches(resend), [])
         for flaw in ([], [resend, resend], [resend | {"value": "n2"}], [resend | {"value": "never delivered"}]):
             self.assertTrue(breaches(*flaw), flaw)
