@@ -1,13 +1,14 @@
 //! The threads that wait for the object store. A node that has none starts none.
 
 use std::io;
+use std::mem::ManuallyDrop;
 use std::num::NonZero;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, LazyLock};
 
 use tidelog_bucket::Counters;
 use tidelog_tiering::{Bucket, Done, Job};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::mailbox::Mailbox;
 use crate::process;
@@ -23,8 +24,11 @@ const NICENESS: i32 = 10;
 /// Opening a store blocks, so its first job does that.
 type LazyBucket = LazyLock<Arc<dyn Bucket>, Box<dyn FnOnce() -> Arc<dyn Bucket> + Send>>;
 
+/// Starts one job in the runtime.
+type Launch = Box<dyn FnOnce(&Handle) + Send>;
+
 pub(crate) struct ObjectStore {
-    runtime: Option<Runtime>,
+    launcher: Option<Sender<Launch>>,
     /// The one that the last job was for. It changes only while `tidelog init` is trying stores.
     bucket: Option<(String, Arc<LazyBucket>)>,
     mailbox: Mailbox<Done>,
@@ -35,20 +39,23 @@ pub(crate) struct ObjectStore {
 impl ObjectStore {
     pub fn new<T>(wakes: &Mailbox<T>) -> Self {
         let (mailbox, done) = wakes.sibling();
-        Self { runtime: None, bucket: None, mailbox, done, counters: Arc::default() }
+        Self { launcher: None, bucket: None, mailbox, done, counters: Arc::default() }
     }
 
     pub fn submit(&mut self, job: Job) -> io::Result<()> {
         let (bucket, mailbox, blocks) = (self.bucket_for(job.url()), self.mailbox.clone(), job.blocks());
         let work = async move { mailbox.post(job.run(Arc::clone(&bucket)).await) };
-        let runtime = self.runtime.take().map_or_else(start_runtime, Ok)?;
-        let handle = self.runtime.insert(runtime).handle().clone();
-        if blocks {
-            handle.clone().spawn_blocking(move || handle.block_on(work));
-        } else {
-            handle.spawn(work);
-        }
-        Ok(())
+        let launch = move |handle: &Handle| {
+            if blocks {
+                let own = handle.clone();
+                handle.spawn_blocking(move || own.block_on(work));
+            } else {
+                handle.spawn(work);
+            }
+        };
+        let launcher = self.launcher.take().map_or_else(start_launcher, Ok)?;
+        let sent = self.launcher.insert(launcher).send(Box::new(launch));
+        sent.map_err(|_| io::Error::other("no thread could be started for the object store"))
     }
 
     pub fn finished(&self) -> impl Iterator<Item = Done> {
@@ -66,11 +73,15 @@ impl ObjectStore {
     }
 }
 
-impl Drop for ObjectStore {
-    /// A node that is stopping must not wait for an upload. The controller gives it to another holder.
-    fn drop(&mut self) {
-        std::mem::forget(self.runtime.take());
-    }
+/// To start a job takes the runtime's locks. On busy processors, one of its threads can wait for a core for seconds while it
+/// holds one. So the loop leaves that to a thread of its own priority.
+fn start_launcher() -> io::Result<Sender<Launch>> {
+    // A node that is stopping must not wait for an upload. The controller gives it to another holder.
+    let runtime = ManuallyDrop::new(start_runtime()?);
+    let (launcher, launches) = mpsc::channel::<Launch>();
+    let launch_all = move || launches.into_iter().for_each(|launch| launch(runtime.handle()));
+    std::thread::Builder::new().name("launcher".into()).spawn(launch_all)?;
+    Ok(launcher)
 }
 
 fn start_runtime() -> io::Result<Runtime> {

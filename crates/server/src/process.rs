@@ -52,8 +52,22 @@ pub(crate) fn on_stop_signals(stop: impl Fn() + Clone + Send + 'static) -> io::R
 }
 
 /// Only Linux gives each thread a priority of its own. It is a matter of speed alone, so a refusal is ignored.
+/// It counts from the first thread's, since a new thread has that of whichever started it.
 pub(crate) fn lower_thread_priority(niceness: i32) {
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(niceness);
+        _ = getpriority_process(Some(getpid())).and_then(|first| setpriority_process(None, first + niceness));
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_thread_that_a_lowered_one_starts_is_not_lowered_twice() {
+    let lowered = || {
+        lower_thread_priority(1);
+        rustix::process::getpriority_process(None).unwrap()
+    };
+    let both = std::thread::spawn(move || (lowered(), std::thread::spawn(lowered).join().unwrap()));
+    let (parent, child) = both.join().unwrap();
+    assert_eq!(child, parent);
 }
