@@ -167,3 +167,33 @@ One machine can cap a node's processor time, but it cannot make 3 million record
 17. What gives out on nine?
 
 The cluster is as before. This time a spinner on every core measures what each host withholds before any run, and the worst machines are replaced.
+
+These are whole release builds, with link-time optimisation, `values = "json"`, `key_seq` and MinIO on one machine. Each row is one run, and none had a wrong record.
+Under the spinner, 21 of 25 machines lost at most 6%, so none was replaced, and the best twelve became the servers. **That test misled:** under the real load the same machines lost up to 56%, and which ones changed from minute to minute.
+Perhaps a host withholds more from threads that sleep and wake than from a spinner. After the first lost zone we swapped the three worst servers for machines of the load.
+
+| the real day | build | saved at the peak | the peak's p50 / p99 | reshard wait p99 | across zones |
+|---|---|---|---|---|---|
+| twelve, two nodes each, with relays | 18317e08 | 3,010,000 | 71 / 239 ms | 381 ms | 0.88 |
+| twelve, one node each, with 1 GiB | 18317e08 | 2,110,000 | 4.1 / 10 s | 4.4 s | 0.81 |
+| twelve, two nodes each, in one cell | 799423e1 | **3,000,000** | **57 / 222 ms** | **155 ms** | 0.88 |
+| nine, two nodes each | 799423e1 | 2,090,000 | 6.6 / 11 s | 8.6 s | not read |
+
+The last column is the bytes that servers' sockets had acknowledged towards servers of other zones, for each of the 70.2 GB that were saved. It leaves out clients that used another zone. Nodes also sent the store 0.44 for each, in tails and objects.
+We did not run the floor program beside these, so the 150 ms that its tail could excuse is not claimed, and 155 would miss it anyway.
+
+- **Twelve carry the day, and did so with one or two machines in quarantine** for much of the ramp or the peak. Their other loops were 45 to 80% busy. A machine was shed once its host took a third or more, which is [the cure that the simulator predicted](one-starved-machine.md).
+  It then stayed idle for 40 to 60 s, though its host soon took only 3 to 10%.
+- The hosts, the link-time optimisation and the code all differ from the fifth runs, so the gain cannot be divided among them. Nor can one run each show that one cell beats relays.
+- **One node still cannot use a machine.** Its loop gave out at 210,000 to 260,000 records a second. Two loops stayed over 90% busy, while most machines were half idle. The rest went at their pace, and they kept 19 to 25 leads each.
+- **On nine, the spare machines give out.** Two were starved and quarantined at the peak. The other seven had loops 45 to 85% busy, and sent up to 240 MB/s, which is near what a tunnel has carried. We did not trace which of those was the limit.
+
+| a zone is cut off at 3 million a second | saved in the 25 s around it, and the 30 s after | p99 in those | the longest ack in those | withheld from the other eight |
+|---|---|---|---|---|
+| 799423e1 | 2,920,000 and 2,170,000 | 4.9 and 18 s | 8.8 and **21 s** | over a third of four at times, and 56% of one |
+| 99677b30 with [the loop's lock](bugs/the-loop-waited-for-a-nice-thread.md) mended, on other servers | 3,000,000 and 3,000,000 | 0.75 and 0.45 s | **5.1** and 3.1 s | 39% of one, and under 30% of the rest |
+
+**Both miss 5 s,** where the fifth runs had 48. In the second, eight machines carried the whole rate and the repair, with loops 60 to 85% busy. We put the difference down to the hosts rather than the build, without proof.
+The 5.1 s is not traced: the starved machine had been losing and regaining its leads since before the cut, when an ack had already taken 3.3 s. In the first, two nodes with time to spare lost all their leads during the repair, which we did not trace either.
+
+Three starts failed by our own scripts: new nodes joined the last run's cluster before that had been killed, a workload had both `values` and `record_bytes`, and `init` probably came before the store was up. The cluster took 99 core-hours.
