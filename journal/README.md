@@ -964,3 +964,4 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A node that was being cut off listed only itself](bugs/a-cut-off-node-listed-only-itself.md)
   - [One fast clock dated a new history](bugs/one-fast-clock-dated-a-new-history.md)
   - [The limit on headers was inexact](bugs/the-limit-on-headers-was-inexact.md)
+  - [One failed read discarded an object](bugs/one-failed-read-discarded-an-object.md)

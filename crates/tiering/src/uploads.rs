@@ -6,6 +6,7 @@ use tidelog_control::{Attempt, Map, Object, Standing};
 use tidelog_protocol::{Digest, Ending, PartitionId};
 use tidelog_storage::{Export, Store, Unavailable};
 
+use crate::bucket::retried;
 use crate::job::Jobs;
 use crate::reads::Source;
 use crate::{Bucket, Error, Name, Options, Stored, catalogue};
@@ -144,7 +145,7 @@ pub(crate) async fn verify_records(
     let source = Source::open(bucket, stored, Options::default().small_bytes).await?;
     let (layout, mut digest) = (&source.layout, Digest::default());
     for chunk in layout.chunks_from(0) {
-        let bytes = source.get(bucket, layout.chunk_span(chunk)).await?;
+        let bytes = retried(|| source.get(bucket, layout.chunk_span(chunk))).await?;
         digest = layout.prove(chunk, &bytes, digest).map_err(|_| source.damaged())?;
     }
     let is_right = digest == ending.digest && layout.ending().offset == ending.offset;

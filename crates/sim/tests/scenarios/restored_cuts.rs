@@ -445,6 +445,39 @@ fn two_restores_at_once_take_turns_on_each_node() {
     });
 }
 
+/// Its one log makes an object of 80 chunks, which is too large to be read back in one request.
+fn with_a_long_log(script: impl Fn(&mut Stage)) {
+    let scenario =
+        shipping(3, 1).with_nodes(|it| (it.tiering.chunk_bytes, it.control.ship_every) = (4000, secs(1)));
+    scenario.losing_records().play(|s| {
+        for van in 0..80 {
+            s.save(Reading { padding_bytes: 4000, ..Van(van).into() });
+        }
+        until_cut(s);
+        s.set_store(Service { failure_share: 0.1, ..Service::GOOD });
+        script(s);
+    });
+}
+
+/// `journal/bugs/one-failed-read-discarded-an-object.md`
+#[test]
+fn a_long_log_is_restored_from_a_store_that_fails_one_request_in_ten() {
+    with_a_long_log(|s| {
+        lose_the_region(s);
+        restore(s, true);
+        s.review_restore(|_| true);
+    });
+}
+
+#[test]
+fn a_long_log_is_uploaded_to_a_store_that_fails_one_request_in_ten() {
+    with_a_long_log(|s| {
+        s.rolled(P1);
+        let is_uploaded = s.comes_true(secs(120), |it| it.object_of(P1).is_some());
+        s.expect(Promise::Recovery, is_uploaded, "no upload of it is ever read back");
+    });
+}
+
 #[track_caller]
 fn expect_some_of_each_log(s: &mut Stage) {
     let losses = s.restored().unwrap().losses.clone();
