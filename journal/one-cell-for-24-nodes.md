@@ -28,7 +28,7 @@ In the first row the median ack took 125 ms against 50, since acks behind relays
 | a zone is lost beside a node at half speed: the longest wait, s, by seed | 2.5, 2.6, 2.1 | 3.9, **9.0**, 2.6, **8.0** | 1.5, 2.3, 2.1, 3.2 |
 
 `hop_cost` is now 24, so up to 27 nodes are one cell. The price is a sixth more processor time at a tenth of the peak, when there is time to spare. Real links charge more for a packet than loopback does, and we have not run it on them.
-Larger clusters have a cell or two fewer, which we did not measure. The simulator keeps 12, so that its scenarios of 24 nodes still have relays.
+Larger clusters have a cell or two fewer, which we did not measure. The simulator keeps 12, so that its scenarios of 24 nodes still have relays. One has the real setting: it loses a zone at 3,000 records a second, no request is relayed, and the longest wait is 0.42 s.
 
 ## Stretching behind relays, which lost
 

@@ -1,8 +1,9 @@
-//! Six nodes meet one ordinary event at their peak: `journal/no-remedy-starves-the-writes.md`.
+//! A cluster meets one ordinary event at its peak: `journal/no-remedy-starves-the-writes.md`.
 
 use std::time::Duration;
 
-use tidelog_protocol::Instant;
+use tidelog_node::Config;
+use tidelog_protocol::{Instant, marks};
 use tidelog_sim::{Conditions, Producer, WriteId};
 
 use crate::script::*;
@@ -116,6 +117,28 @@ fn a_shortage_after_a_lost_zone_is_shared() {
             is_fair,
             format_args!("a write waits for {longest:?}, behind {backlog:?}"),
         );
+    });
+}
+
+/// The simulator's other clusters of this size have relays: `journal/one-cell-for-24-nodes.md`.
+#[test]
+fn twenty_four_nodes_get_over_a_lost_zone_as_one_cell() {
+    let as_in_production = |config: &mut Config| {
+        let Config { hop_cost, storage, .. } = Config::new(Host::Node(0).address(), Vec::new());
+        (config.hop_cost, config.storage) = (hop_cost, storage);
+    };
+    let scenario = Scenario::of(24, 48).with_nodes(as_in_production).variant("24 nodes".into());
+    scenario.in_zones(ZONES).with_batch_interval(ms(10)).on_seeds(1).play(|s| {
+        let (longest, reached) = marks::watch(|| {
+            let mut peak = Peak::begin(s);
+            let began = s.now();
+            other_zone(s).into_iter().for_each(|node| s.pause(Host::Node(node)));
+            peak.go_on(s, secs(6));
+            peak.waits(s, began).pop()
+        });
+        let relayed = reached.get("request went through a relay");
+        s.expect(Promise::Scenario, relayed.is_none(), format_args!("{relayed:?} requests are relayed"));
+        s.expect(Promise::Majority, longest <= Some(secs(5)), format_args!("a write waits for {longest:?}"));
     });
 }
 
