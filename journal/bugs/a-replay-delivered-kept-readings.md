@@ -30,3 +30,9 @@ For the same reason the earlier records are not printed. The folders cannot tell
 A commit is confirmed once its coordinator has saved it. If the region died before the markers were written, the replay refused the records as undecided, like those of an open transaction: in two of a tester's four runs.
 The same folders have the coordinators' logs. `salvage --after` now asks them by the rule that a salvage before a restore uses, and counts and prints a marker for each committed transaction that a partition's log leaves open.
 It still misses one whose records are all in sealed partitions that the restore has whole. The restore lists those records as possibly lost. Test: `test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of`.
+
+## Compacted transactions
+
+A later test found that `--transactions skip` printed a job's records from a compacted topic, and their replay took a key's total from 8 back to 5. Compaction makes a committed record a plain one, so that its marker can go.
+To skip all records of a compacted partition would lose any that were always plain. So if the topic has had transactions, those now count as a transaction's, and `skip` is refused.
+Test: `test_no_transaction_is_taken_for_plain_records_once_it_is_compacted`.

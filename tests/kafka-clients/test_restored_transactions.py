@@ -86,6 +86,29 @@ def test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut(tmp_path
         assert [it.value for it in read(hidden, 5)] == ["done", "first", "undone", "second", "third"]
 
 
+def test_no_transaction_is_taken_for_plain_records_once_it_is_compacted(tmp_path: Path) -> None:
+    store = f"file://{tmp_path}/copy"
+    with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
+        topic = site.create("totals", 1)
+        begin(site, topic, "0").commit_transaction(60)
+        archive(site, topic)
+        with paused(*site.nodes.nodes):
+            shutil.copytree(tmp_path / "store", tmp_path / "copy")
+        for total in "12":
+            begin(site, topic, total).commit_transaction(60)
+        wait_for(lambda: len(natively(site.nodes, topic)) == 3, lambda: "unread")
+        archive(site, topic)
+        site.nodes.tidelog("stream", "configure", topic, "--compaction", "on")
+        wait_for(lambda: natively(site.nodes, topic) == [("van", "2")], lambda: "it is not compacted")
+        with paused(*site.nodes.nodes):
+            folders = [shutil.copytree(it["dir"], tmp_path / str(n)) for n, it in enumerate(site.nodes.nodes)]
+    with cluster(tmp_path / "new", "--restore", store) as site:
+        salvage = ["salvage", *folders, "--after", store, "--stream", topic, "--transactions"]
+        assert '"value":"2"' in site.nodes.tidelog(*salvage, "print")
+        with pytest.raises(subprocess.CalledProcessError):
+            site.nodes.tidelog(*salvage, "skip")
+
+
 def test_streams_counts_each_reading_once_though_its_region_is_lost(tmp_path: Path) -> None:
     """The nodes are killed under load, and the vans then send all their readings again."""
     store, vans, rounds = f"file://{tmp_path}/store", 50, 0

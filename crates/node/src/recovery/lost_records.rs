@@ -32,6 +32,8 @@ struct Rest {
     end: Option<Offset>,
     /// The store with the best log, and where that ends.
     holder: Option<(usize, LogPosition)>,
+    /// Compaction makes a committed record a plain one.
+    may_hide_transactions: bool,
 }
 
 /// How much of a stream the folders have and the restored cluster lacks.
@@ -41,6 +43,8 @@ pub struct LostCounts {
     pub records: u64,
     /// Only the operator knows whether a job has written these again.
     pub in_transactions: u64,
+    /// How many of those only may be of one, since compaction has left no sign.
+    pub compacted: u64,
     /// Markers of commits. The restored cluster may hide records of those transactions that it does have.
     pub commits: u64,
     /// The partitions that these folders lack, or have only a part of.
@@ -87,7 +91,10 @@ impl LostRecords {
             let is_unborn = holder.is_none() && matches!(old.standing(id), Standing::Reserved(..));
             let has_more = end.is_none_or(|end| end > from.max(partition.start)) && !is_unborn;
             if let Some(stream) = old.stream(partition.stream).filter(|_| has_more) {
-                streams.entry(stream.name.clone()).or_default().push(Rest { id, from, end, holder });
+                let may_hide_transactions =
+                    old.knows_of_transactions(Some(stream.id)) && old.generation(id).is_some();
+                let rest = Rest { id, from, end, holder, may_hide_transactions };
+                streams.entry(stream.name.clone()).or_default().push(rest);
             }
         }
         Ok(Self { stores, streams, committed: salvage::committed_in(old, &lists) })
@@ -105,7 +112,9 @@ impl LostRecords {
         mut write: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<LostCounts, E> {
         let (mut counts, mut lines) = (LostCounts::default(), Vec::new());
-        for &Rest { id, from, end, holder } in self.streams.get(stream).into_iter().flatten() {
+        for &Rest { id, from, end, holder, may_hide_transactions } in
+            self.streams.get(stream).into_iter().flatten()
+        {
             let log =
                 holder.map(|(it, last)| self.stores[it].entries_between(id, LogPosition::default(), last));
             let log = log.and_then(Result::ok);
@@ -124,8 +133,10 @@ impl LostRecords {
                         &mut unmarked,
                         &mut lines,
                     );
-                    counts.records += lost.lines;
-                    counts.in_transactions += lost.in_transactions;
+                    let compacted = if may_hide_transactions { lost.lines } else { 0 };
+                    counts.records += lost.lines - compacted;
+                    counts.in_transactions += lost.in_transactions + compacted;
+                    counts.compacted += compacted;
                     counts.commits += lost.commits;
                     reached = lost.end.max(reached);
                 }

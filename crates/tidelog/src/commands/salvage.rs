@@ -63,10 +63,17 @@ fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transaction
         "the folders have no stream `{stream}` that the restored cluster has not deleted: they have {names}"
     );
     let mut out = std::io::stdout().lock();
-    if transactions.is_none() {
-        let LostCounts { in_transactions, commits, .. } = lost.read((stream, false), |_| anyhow::Ok(()))?;
+    if transactions != Some(Transactions::Print) {
+        let LostCounts { in_transactions, compacted, commits, .. } =
+            lost.read((stream, false), |_| anyhow::Ok(()))?;
         ensure!(
-            in_transactions + commits == 0,
+            compacted == 0,
+            "`{stream}` has lost {} that compaction has rewritten, so nothing shows which were of transactions. If only a job \
+             writes this topic, and has written them again, replay nothing. Otherwise give `--transactions print`, and take the job's out",
+            output::count(compacted, "record")
+        );
+        ensure!(
+            transactions.is_some() || in_transactions + commits == 0,
             "`{stream}` has lost {} and {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
              restore from a whole cut makes sure of, or else `--transactions print`",
             output::count(in_transactions, "record"),
@@ -97,7 +104,7 @@ fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
         });
     }
     let row = |(stream, it): (_, LostCounts)| {
-        let LostCounts { records, in_transactions, commits, incomplete } = it;
+        let LostCounts { records, in_transactions, commits, incomplete, .. } = it;
         format!("{stream}\t{records}\t{in_transactions}\t{commits}\t{}", output::list(incomplete))
     };
     output::table(
