@@ -813,6 +813,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A rescue remembered that it had found nothing](bugs/a-rescue-remembered-that-it-had-found-nothing.md)
   - [Two restores at once never ended, and a restore waited for each node in turn](bugs/two-restores-took-turns-without-end.md)
   - [A replay delivered readings that had only been kept, and a count missed a commit](bugs/a-replay-delivered-kept-readings.md)
+  - [A deposed leader called a batch out of order](bugs/a-deposed-leader-saw-a-hole.md)
   - [The loop waited for a thread that had almost no priority](bugs/the-loop-waited-for-a-nice-thread.md)
   - [A partition that had to roll rested first](bugs/a-rest-held-up-a-migrations-roll.md)
   - [A restore did not list a damaged object unless it was recent](bugs/a-restore-did-not-list-an-old-damaged-object.md)

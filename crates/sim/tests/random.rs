@@ -140,3 +140,9 @@ fn an_acknowledged_batch_of_an_aborted_transaction_is_not_stored_in_the_next() {
 fn a_producer_that_goes_on_after_an_abort_is_not_out_of_order() {
     play_all(81_007_471..81_007_472, GATEWAYS);
 }
+
+/// `journal/bugs/a-deposed-leader-saw-a-hole.md`. A change of timing can hide this too.
+#[test]
+fn a_deposed_leader_calls_no_batch_out_of_order() {
+    play_all(105_002_930..105_002_931, GATEWAYS);
+}

@@ -77,7 +77,8 @@ impl Appender {
         self.tails.note_voids(&slots, &mut checks, &state.slots);
         self.tail.note_lull(next_offset, &mut checks, &state.slots);
         postdates.note(&mut checks);
-        let command = (has_records || !advances.is_empty() || !checks.is_empty()).then(|| {
+        let needs_entry = std::mem::take(&mut self.stamper.needs_entry);
+        let command = (has_records || needs_entry || !advances.is_empty() || !checks.is_empty()).then(|| {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
             codec::encode_into(

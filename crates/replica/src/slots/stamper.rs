@@ -44,6 +44,8 @@ pub(crate) struct Stamper {
     pub ledgers: Ledgers,
     after_loss: AfterLoss,
     spare_rows_used: usize,
+    /// The draft has an answer that only a confirmed leader may give. So it must commit, even if it changes nothing.
+    pub needs_entry: bool,
 }
 
 /// How things stand for one entry.
@@ -257,6 +259,11 @@ impl Stamper {
             }
             // Its producer fails the batch for good, and the copy that is the cause may be in flight. So this waits, as an ack does.
             Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
+            // Some producers fail this one for good too, and a leader that has been deposed lacks their latest batches.
+            Err(hole @ AckStatus::OutOfOrder { .. }) if sequence.is_issued() => {
+                self.needs_entry = true;
+                return said(hole);
+            }
             decision => decision?,
         };
         if !matches!(decision, Decision::Repeat(_))
