@@ -248,6 +248,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
 - [Failover in half a second, and none for a busy node](quick-failover.md)
 - [A lost zone filled one node's loop](bugs/a-lost-zone-filled-one-loop.md)
+- [A busy cluster keeps a slow zone's leads](bugs/a-busy-cluster-keeps-a-slow-zones-leads.md)
 - [One stolen machine halved a busy cluster](bugs/a-stolen-machine-halved-the-cluster.md)
 - [A node that came back was kept idle](bugs/a-returning-node-was-kept-idle.md)
 - [A late election on lossy links](bugs/a-late-election-on-lossy-links.md)

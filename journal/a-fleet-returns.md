@@ -40,7 +40,7 @@ Closing every older dial would never get through a network that takes over a sec
 
 ## On real processes
 
-These are single runs of three nodes on two cores, at a load average of 100. The new program was a debug build and the old a release, so their times say little. The full fleet has not been run.
+These are single runs of three nodes on two cores, at a load average of 100. The new program was a debug build and the old a release, so their times say little. [The full fleet](#the-full-fleet-misses) was run later.
 
 | gateways | | dials in the first seconds | most connections | longest wait of a new reading, s |
 |---|---|---|---|---|
@@ -54,6 +54,43 @@ A pool that lingers does not ping while it has no bytes in flight, and a rested 
 The runs have not been repeated with that.
 
 The nodes still took about three batches for each record of the backlog. We think that those are probes for acks that a starved machine made late, and have not shown it.
+
+## The full fleet misses
+
+Release 0.4 had 50,000 gateways without TLS, 256 partitions, and six nodes on three cores. On a quiet machine, a new reading waited 23 s in both of two runs.
+To find the cause we ran it on a machine with a load average of 100, where others took a varying part of the nodes' cores. No record was wrong.
+The figures are from the return until the backlog was gone.
+
+| generator's processes | nodes' µs a record: before the outage | after it | batches a record | dials | the drain, by the formula below, s | longest wait of a new reading, s |
+|---|---|---|---|---|---|---|
+| 7 | 37 | 16 | 1.0 | 72,000 | 5.6 | 5.8 |
+| 14 | 35 | 23 | 1.2 | 80,000 | 9.3 | 9.6 |
+| 7 | 38 | 25 | 1.1 | 76,000 | 10.6 | 10.6 |
+| 14 | 46 | 32 | 1.4 | 91,000 | 17, or 26 on the 2.5 cores that it got | 22.3 |
+
+**The nodes are short of processor time, and the last gateway waits for the whole drain.** That takes 750,000 / (3 cores / the cost of a record - 50,000) seconds.
+So 5 s needs a record to cost 15 µs, dials included, and 36 µs gives 23 s. A slightly slower machine makes the wait far longer. We have no such counts from the quiet runs.
+
+**Our roofline was wrong twice.** The cores are not otherwise idle: live writes take 1.8 of the 3. And a backlog is not full frames at 5 µs a record.
+A gateway's 15 records go to about 15 partitions, so each is still a batch, with its own row in a table of producers and its own ack.
+
+The profile is flat, and much like that before the outage. In the first seconds the kernel has 46% of a node, the threads that write to sockets 25%, and the deputy 10%. No function has over 5%.
+The storms are gone: there had been 180,000 dials, and three batches for each record.
+
+**The simulator's nodes are richer.** Each has a processor of its own, and pays for bytes, system calls and connections, but nothing for a batch. We had not checked those costs against a real node's.
+
+**The generator is not the limit.** After the first seconds its busiest process used under 80% of a core, and its own lag had a p99 of 9 to 62 ms.
+But seven processes reach a limit of 20,000 descriptors during the outage, which holds some dials back. Fourteen do not, and then fill their five cores with dialling until the return.
+
+A run with six cores for the nodes proves nothing. A build took most of them, writes were late before the outage, and the wait was 27 s.
+
+| worth trying | why |
+|---|---|
+| Charge the scenario for each batch, until its loops are as busy before the outage as real ones | It should then fail, and can judge the rest |
+| Send a gateway's new records ahead of its backlog, where their keys have none | It needs no more time. But it helps only gateways that are connected, and a busy van's readings must stay in order |
+| Have the entry node join many gateways' batches for a partition, with one row and one ack | It makes a backlog cheaper for each record, and is a redesign of deduplication |
+| Have the deputy look only at sockets that the loop knows to be unread | Up to a tenth of the time |
+| A longer listen queue than Linux's 4,096 | It overflowed 2,000 to 38,000 times in three runs. That costs a gateway a second each time, and does not shorten the drain |
 
 ## Handshakes
 

@@ -5,8 +5,8 @@ Stress runs on six real nodes found four ordinary events that hold writes for se
 | event | before | target | now |
 |---|---|---|---|
 | [A lost zone](#a-lost-zone) leaves the rest a little short | the longest ack is four times the backlog | 5 s, or twice the backlog | 1.7 to 2.5 times the backlog in the simulator, with repairs running |
-| [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met |
-| [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | 4.2 s in the simulator, from 7.9 |
+| [A slow zone](#a-slow-zone) | ack p99 of 480 to 565 ms, for good | twice the earlier p99 within 10 s | met only while loops are under 60% busy: [missed above that](bugs/a-busy-cluster-keeps-a-slow-zones-leads.md) |
+| [A fleet returns](#a-fleet-returns) from an outage | new records wait 25 to 33 s | 5 s | 4.2 s in the simulator, from 7.9. [Real processes miss it](a-fleet-returns.md#the-full-fleet-misses), with 6 to 23 s |
 | [A cut on slow disks](#a-cut-on-slow-disks) | 17 syncs | 6 | 13 |
 
 The machine had a load average of 50 to 100 on 32 cores throughout, so choices were made in the simulator. Each figure is one run on one seed unless it says otherwise.
