@@ -378,6 +378,7 @@ A review reproduced about eighty bugs around the seal and deduplication. Those t
 
 - [What the fixes cost](the-cost-of-the-safeguards.md)
 - [Everything that deletes or overwrites a saved record](deleting.md)
+- [The checks of release 0.4](checks-of-release-0.4.md)
 - [Checks of the promises](promise-checks.md), [why 31 scenarios failed on a starved machine](a-starved-audit.md), and [the last checks of the fixes to release 0.3](the-last-checks.md)
 - Bugs:
   - [A backlog never left a slow link that loses packets](bugs/a-backlog-never-left-a-lossy-link.md)
