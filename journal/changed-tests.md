@@ -1067,4 +1067,4 @@ A draft of a compacted topic's restore from a cut had failed at the jump of offs
 ## The audit's van in a disaster
 
 `every-api-restore` and `life-after-a-restore` failed: their numbered van was refused for good after the loss. It named no predecessors and never resent, and the rule now lets a silent van pass a gap only once it has repeated its lowest refused reading.
-It now names predecessors, as the manual asks, under the same limit of 20 s. So the audit no longer has a silent van in a disaster, which only the simulator's scenarios play. No second reader has checked that.
+It now names predecessors, as the manual asks, under the same limit of 20 s. So the audit no longer has a silent van in a disaster, which only the simulator's scenarios play. A second reader found it **less strict:** the old van had shown a real change. One that never resends went on at once after a restore in release 0.3, and now stays refused. That is the rule for numbers, and the changelog now says so. The same reader found the other changes of this day as strict as before.
