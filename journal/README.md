@@ -243,6 +243,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [The first version](first-version.md)
 - [Timing the day and its faults](timing-the-day-and-its-faults.md)
 - [Timing release 0.3](timing-release-0.3.md)
+- [Timing release 0.4](timing-release-0.4.md)
 - [Earlier runs](earlier-runs.md): the figures of earlier commits
 - [The node as parts that own their state](parts-of-a-node.md)
 - [Timeouts in one place, and zones that are far apart](timeouts.md)
