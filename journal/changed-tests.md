@@ -1068,3 +1068,7 @@ A draft of a compacted topic's restore from a cut had failed at the jump of offs
 
 `every-api-restore` and `life-after-a-restore` failed: their numbered van was refused for good after the loss. It named no predecessors and never resent, and the rule now lets a silent van pass a gap only once it has repeated its lowest refused reading.
 It now names predecessors, as the manual asks, under the same limit of 20 s. So the audit no longer has a silent van in a disaster, which only the simulator's scenarios play. A second reader found it **less strict:** the old van had shown a real change. One that never resends went on at once after a restore in release 0.3, and now stays refused. That is the rule for numbers, and the changelog now says so. The same reader found the other changes of this day as strict as before.
+
+## A hole that waits for its entry
+
+`only_a_client_that_never_overtakes_itself_jumps_where_no_loss_is_known` took any placement for a stored batch. [A hole is now a placement too](bugs/a-deposed-leader-saw-a-hole.md), so it asks whether the batch is new, as its neighbours do. It has had no second reader.

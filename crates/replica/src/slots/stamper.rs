@@ -587,7 +587,9 @@ mod tests {
                 first_seq: 5,
                 ..cautious(&record, Caution { habits, ..Caution::default() })
             };
-            heir.entry(|stamper, table, drafting| stamper.place(&batch, (&spec, table), drafting).is_ok())
+            heir.entry(|stamper, table, drafting| {
+                stamper.place(&batch, (&spec, table), drafting).is_ok_and(|it| it.is_new)
+            })
         });
         assert_eq!(are_stored, [true, true, false, false]);
     }
