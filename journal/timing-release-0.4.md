@@ -102,3 +102,58 @@ After the disks were slowed, writes resumed in 1,528 ms. After the eight cuts th
 | largest restoring node, MB | 244 | |
 
 `salvage --after` took 8.9 s, and found 58,975 readings. They were sent twice, and each was stored once.
+
+## The second machine: 99677b30
+
+Small fixes followed this commit, and were not timed: aa1eb38e, d1d9b832, df106fff, 3a208549 and b7f6c540. The previous version is 9d3d730a. Each build ran its own generator, with the nodes' data on the one disk.
+
+```sh
+tidelog bench workloads/day.toml --json --seed 41
+tidelog bench workloads/real-peak.toml --json --seed 41    # also with --set fleet.values=json, and then --set fleet.key_seq=true too
+```
+
+The runs are in the order made. The rate, the median, the generator's lateness and the cores are those of the peak.
+
+| | seed | withheld | thousands saved a second | reshard wait p99 | delivery p99, by phase | delivery p50 | generator's lateness p99 | records a server CPU-second | cores: nodes + generator | bytes for each saved: disk, links, across zones | met its limits |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| day, previous version | 41 | 1 | 300 | 37 | 36, 37, 39, 37, 37 | 24 | 3 | 43,000 | 4.5 + 3.8 | 3.691, 7.749, 2.973 | yes |
+| real-peak, previous version | 41 | 7 | 2,177 | 4,784 | 200, 4850 | 889 | 2916 | 142,000 | 14.7 + 12.0 | 1.171, 4.555, 1.035 | **no** |
+| day | 41 | 365 | 300 | 88 | 37, 56, 39, 100, 38 | 24 | 2 | 30,100 | 5.8 + 4.9 | 3.695, 7.788, 2.988 | **no** |
+| real-peak | 41 | 126 | 2,008 | 8,651 | 2277, 8454 | 2818 | 4948 | 155,800 | 11.6 + 12.6 | 0.936, 2.47, 1.005 | **no** |
+| plain JSON | 41 | 75 | 1,971 | 7,274 | 668, 7274 | 1753 | 1696 | 176,900 | 9.9 + 13.1 | 0.921, 2.055, 0.781 | **no** |
+| plain JSON, with key_seq | 41 | 15 | 2,252 | 5,734 | 1343, 5767 | 1589 | 2114 | 161,700 | 12.3 + 14.3 | 1.104, 2.181, 0.845 | **no** |
+| day, previous version | 42 | 69 | 300 | 53 | 37, 60, 74, 36, 37 | 23 | 3 | 37,500 | 5.7 + 4.7 | 3.697, 7.769, 2.982 | **no** |
+| real-peak, previous version | 42 | 2 | 2,213 | 4,522 | 224, 4522 | 1581 | 2753 | 147,700 | 14.3 + 12.4 | 1.146, 4.559, 0.971 | **no** |
+| day | 42 | 111 | 300 | 59 | 37, 60, 38, 45, 38 | 23 | 2 | 34,800 | 5.0 + 4.2 | 3.695, 7.78, 2.986 | **no** |
+| real-peak | 42 | 0 | 2,962 | 508 | 146, 496 | 129 | 205 | 192,900 | 13.5 + 13.9 | 0.962, 2.544, 0.863 | **no** |
+| plain JSON | 42 | 0 | 2,992 | 148 | 141, 146 | 70 | 21 | 221,500 | 11.5 + 14.6 | 0.922, 2.059, 0.761 | **no** |
+| plain JSON, with key_seq | 42 | 55 | 1,664 | 6,488 | 3359, 7930 | 4162 | 2277 | 139,700 | 11.2 + 13.0 | 1.099, 2.135, 0.825 | **no** |
+| gateway-churn | 1 | 7 | 85 | 25 | 23, 25 | 10 | 2 | 17,700 | 4.6 + 1.3 | 6.25, 6.135, 3.618 | yes |
+| consumer-crashes | 1 | 0 | 80 |  | 49 | 11 | 2 | 24,000 | 3.3 + 1.4 | 3.926, 5.784, 3.068 | yes |
+| day, previous version | 43 | 2 | 300 | 37 | 37, 37, 38, 37, 37 | 24 | 2 | 40,400 | 5.0 + 4.2 | 3.694, 7.757, 2.98 | yes |
+| real-peak, previous version | 43 | 8 | 2,171 | 4,686 | 301, 5276 | 1212 | 2540 | 134,200 | 15.4 + 12.5 | 1.172, 4.638, 1.018 | **no** |
+| day | 43 | 6 | 300 | 38 | 37, 37, 39, 37, 38 | 24 | 2 | 36,100 | 5.6 + 4.8 | 3.696, 7.776, 2.984 | yes |
+| real-peak | 43 | 1 | 2,891 | 1,630 | 134, 1982 | 240 | 1130 | 177,800 | 14.7 + 13.9 | 0.975, 2.554, 0.869 | **no** |
+| plain JSON | 43 | 1 | 2,990 | 362 | 84, 356 | 91 | 155 | 214,000 | 12.4 + 15.0 | 0.92, 2.064, 0.762 | **no** |
+| plain JSON, with key_seq | 43 | 1 | 2,800 | 2,146 | 578, 2130 | 224 | 827 | 181,000 | 13.1 + 16.1 | 1.108, 2.241, 0.823 | **no** |
+| day-readings, plain JSON | 44 | 1 | 300 | 38 | 37, 37, 38, 38, 37 | 24 | 2 | 41,100 | 4.6 + 4.6 | 1.19, 2.552, 0.927 | yes |
+| crash-at-peak | 1 | 3 | 300 | 41 | 38 | 22 | 2 | 49,600 | 6.0 + 5.2 | 3.683, 7.599, 3.46 | yes |
+| cut-at-peak | 1 | 5 | 300 | 496 | 274 | 22 | 2 | 44,700 | 6.7 + 5.9 | 3.725, 7.723, 3.733 | yes |
+| pause-at-peak | 1 | 1 | 300 | 490 | 305 | 21 | 2 | 48,200 | 6.2 + 5.5 | 3.739, 7.732, 3.832 | yes |
+
+| | ms until writes resumed, after each fault |
+|---|---|
+| `gateway-churn` | 77, 53, 158 |
+| `crash-at-peak` | 112, 112, 281, 93, 104, 106, 88, 76, 98, 112, 138, 117 |
+| `cut-at-peak` | 364, 388, 369, 372, 409, 399, 361, 414, 426, 409, 378, 377 |
+| `pause-at-peak` | 415, 393, 384, 385, 384, 364, 381, 427, 405, 374, 369, 351 |
+
+`chaos` did not fit in the time, and was not run. Nor were `numbered-ramp`, `deep-history`, the real peak at half its rate, or native clients beside Kafka.
+
+### What they show
+
+- **The day costs more than it did.** Only the third round was quiet for both builds, and there a CPU-second carried 11% fewer records. The medians give 14%, but the host was harder on the new build. [The shorter interval](the-day-and-the-peak-again.md#the-day-a-shorter-interval) was mended before these runs, so that mend did not close the gap. The largest node also grew, from about 200 MB to 250.
+- **Every day that the host disturbed missed its limit, and every quiet one met it,** on both builds. The new build had only one quiet day of three.
+- **The real peak is near its rate on a quiet host, and far from its waits.** Nodes and generator together used 26 to 29 of the 32 cores. Every run of the new build from which the host withheld 15 CPU-seconds or more saved under 2.3 million a second.
+- **With the same readings,** the median is 1.25 times the previous version's records a CPU-second. Plain JSON gives 1.5 times, but the previous version cannot send it, so that compares different values.
+- **The cut that took 3 s in [the last release's run](timing-release-0.3.md#the-cuts-that-took-seconds) did not return.** That is one run of twelve cuts.

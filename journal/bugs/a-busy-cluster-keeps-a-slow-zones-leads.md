@@ -1,7 +1,7 @@
 # A busy cluster keeps a slow zone's leads
 
 This is open. When all that one zone sends is 100 ms late, [its leads should leave within 10 s](../no-remedy-starves-the-writes.md#a-slow-zone). They do in the simulator.
-On a quiet machine, release 0.4 still had an ack p99 of 824 and 873 ms in the last 8 s of 24. We have no figures for its loops there.
+On a quiet machine, release 0.4 still had [an ack p99 of 477 and 532 ms](../timing-release-0.4.md#events-at-the-peak) in the last 8 s of 24, at 150,000 and 300,000 records a second. We have no figures for its loops there.
 
 ## The runs
 
