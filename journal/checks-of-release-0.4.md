@@ -88,3 +88,21 @@ The main job was `tidelog bench day.toml --rate-scale 0.1`, with all nine nodes 
 | the package | two builds and the reproductions | 146 s | 28 s |
 | the package | two builds | 13.8 s | 1.9 s |
 | from the git URL | some of the audit | 297 ms | 22 ms |
+
+## The simulator
+
+| build | seeds | outcome |
+|---|---|---|
+| 99677b30 | 10,000 with `--gateways`, from 104000000 | All passed |
+| 45ec9519 | the same from 105000000, stopped about half way | One [failed](bugs/a-deposed-leader-saw-a-hole.md), and is fixed |
+| 3a208549, the last change to the product | 20,000 with `--gateways`, from 106000000 | All passed |
+| the same | 700 usual ones, and 200 each with `--going-back`, `--exactly-once` and `--mileage` | 1,298 passed, and **two did not end** |
+
+Those two are `--seed 107000024` and `--exactly-once --seed 109000129`, which we stopped after some minutes. In both, the store fails requests, the old cluster goes on writing, and `ReplayCut` is never over.
+The first had begun its restore at 10 s, had gone from catalogue 10 to 184, and was still replaying at 311 s. No check had failed by then. On 5727d25c the first passes and the second also runs long, but seeds shift with the code.
+They are not traced. We suspect the listings and read-backs that are still retried only as a whole, or that the replay starts again whenever the old cluster has swept its tails, which is new with the receipts.
+
+## Real processes, on the last code
+
+On 3a208549, an independent test's recorder ran once with transactions (22 faults, 3,493 transactions), and once with wipes beside 40 spinners. Only Kafka's producers without idempotence doubled records, as is documented.
+In the second, [the loop](bugs/the-loop-waited-for-a-nice-thread.md) was in a futex in none of 541 samples. A fresh clone of b7f6c540 passed `.ci/run`, with 3,650 jobs in 955 s, without debug information or incremental builds.
