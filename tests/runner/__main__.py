@@ -1,7 +1,7 @@
 """Runs the tests that `scripts/test` has built, from two queues, with the longest first.
 
 Tests of real processes have time limits, and mostly wait. The others only compute. On a large machine each
-kind has cores of its own, and on a small one they take turns.
+kind has cores of its own. On a small one, the others get what the first leave idle of half the cores.
 """
 
 import argparse
@@ -15,7 +15,7 @@ import times
 from job import Job, Kind, Result
 from queues import Queue, drain
 
-#: With fewer cores than this, the two queues take turns.
+#: With fewer cores than this, tests of real processes need all of them for their bursts.
 CORES_FOR_BOTH = 24
 #: The share of a large machine's cores that tests of real processes get.
 SHARE_OF_PROCESSES = 20 / 32
@@ -35,8 +35,10 @@ def parse_arguments() -> argparse.Namespace:
 def run(jobs: list[Job]) -> list[Result]:
     cores = sorted(os.sched_getaffinity(0))
     computing, processes = ([job for job in jobs if job.kind is kind] for kind in Kind)
-    if len(cores) < CORES_FOR_BOTH or not processes:
-        return drain([Queue(computing, cores)]) + drain([Queue(processes, cores)])
+    if not processes:
+        return drain([Queue(computing, cores)])
+    if len(cores) < CORES_FOR_BOTH:
+        return drain([Queue(processes, cores), Queue(computing, cores[len(cores) // 2 :], os.SCHED_IDLE)])
     split = round(len(cores) * SHARE_OF_PROCESSES)
     return drain([Queue(processes, cores[:split]), Queue(computing, cores[split:])])
 

@@ -59,9 +59,13 @@ class Result:
 
 
 class Running:
-    """A job in a process group of its own, on the given cores."""
+    """A job in a process group of its own, on the given cores and under the given scheduling policy."""
 
-    def __init__(self, job: Job, cores: list[int]) -> None:
+    def __init__(self, job: Job, cores: list[int], policy: int) -> None:
+        def confine() -> None:
+            os.sched_setaffinity(0, cores)
+            os.sched_setscheduler(0, policy, os.sched_param(0))
+
         self.job, self._began, self._output = job, time.monotonic(), tempfile.TemporaryFile()
         self._scratch = Scratch(job.needs_a_disk)
         self._process = subprocess.Popen(
@@ -72,7 +76,7 @@ class Running:
             stdout=self._output,
             stderr=subprocess.STDOUT,
             process_group=0,
-            preexec_fn=lambda: os.sched_setaffinity(0, cores),
+            preexec_fn=confine,
         )
 
     def poll(self) -> Result | None:

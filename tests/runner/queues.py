@@ -1,5 +1,6 @@
 """Decides which job starts next, and on which cores."""
 
+import os
 import signal
 import time
 from collections.abc import Iterator
@@ -16,8 +17,8 @@ POLL_S = 0.005
 class Queue:
     """Jobs of one kind, which start with the longest."""
 
-    def __init__(self, jobs: list[Job], cores: list[int]) -> None:
-        self.cores = cores
+    def __init__(self, jobs: list[Job], cores: list[int], policy: int = os.SCHED_OTHER) -> None:
+        self.cores, self._policy = cores, policy
         self.running: list[Running] = []
         self._waiting = sorted(jobs, key=lambda job: job.expected.seconds)
 
@@ -31,7 +32,7 @@ class Queue:
                 self.running.remove(it)
                 yield result
         while self._waiting and self._has_room_for(self._waiting[-1]):
-            self.running.append(Running(self._waiting.pop(), self.cores))
+            self.running.append(Running(self._waiting.pop(), self.cores, self._policy))
 
     def _has_room_for(self, job: Job) -> bool:
         if len(self.running) >= JOBS_FOR_A_CORE[job.kind] * len(self.cores):
@@ -54,7 +55,7 @@ def drain(queues: list[Queue]) -> list[Result]:
             if done := next((queue for queue in queues if queue.is_done), None):
                 queues = [queue for queue in queues if queue is not done]
                 for heir in queues[:1]:
-                    heir.cores = heir.cores + done.cores
+                    heir.cores = sorted({*heir.cores, *done.cores})
             time.sleep(POLL_S)
     finally:
         # An interrupted test takes its cluster down.
