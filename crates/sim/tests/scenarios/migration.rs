@@ -67,6 +67,19 @@ enum Stop {
 
 #[test]
 fn a_migration_under_load_survives_a_crash_at_any_step() {
+    crash_at_every_step(|s| _ = s.add_slot_producer(Sending { pause: ms(20), ..LOSSY }));
+}
+
+#[test]
+fn a_migration_with_a_native_producer_of_a_topic_survives_a_crash_at_any_step() {
+    crash_at_every_step(|s| {
+        // A client's keys go by its place, and the sample has those of the first.
+        s.add_slot_consumer(1 << 20, false);
+        s.add_native_producer(ms(20));
+    });
+}
+
+fn crash_at_every_step(add_clients: fn(&mut Stage)) {
     use Stop::*;
     for old in OLD_VERSIONS {
         for stop in [
@@ -84,7 +97,10 @@ fn a_migration_under_load_survives_a_crash_at_any_step() {
             for hits_all in [false, true] {
                 let scenario =
                     sample(&format!("mid-split-{old}")).variant(format!("{old}, {stop:?}, all: {hits_all}"));
-                scenario.on_seeds(1).play(|s| crash_at(s, stop, hits_all));
+                scenario.on_seeds(1).play(|s| {
+                    add_clients(s);
+                    crash_at(s, stop, hits_all);
+                });
             }
         }
     }
@@ -92,7 +108,6 @@ fn a_migration_under_load_survives_a_crash_at_any_step() {
 
 /// The old build has left a reshard unfinished. The vans send all their numbered readings again.
 fn crash_at(s: &mut Stage, stop: Stop, hits_all: bool) {
-    s.add_slot_producer(Sending { pause: ms(20), ..LOSSY });
     s.start_traffic();
     s.nodes().for_each(|node| start_new_build(s, node));
 

@@ -56,6 +56,16 @@ async fn an_old_van_keeps_its_slot_if_kafkas_producers_fill_a_list_before_the_re
     }
 }
 
+/// Only the key table can say whose it is.
+#[tokio::test]
+async fn an_old_van_keeps_its_slot_though_the_read_is_skipped() {
+    let (cluster, topic) = unread("van-behind-claims").await;
+    let [van, theirs] = topic.vans();
+    cluster.tidelog("upgrade --to 6 --skip-reading s").succeeds();
+    assert_eq!(topic.claim(0, Some(&van), ClaimStep::Take).await, SlotClaim::Refused, "it is in two slots");
+    assert!(topic.takes_reading(&van, 2).await && !topic.takes_reading(&theirs, 1).await);
+}
+
 #[tokio::test]
 async fn an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_list_first() {
     for name in ["key-behind-claims", "key-behind-strays"] {
@@ -70,11 +80,20 @@ async fn an_old_key_without_a_number_keeps_its_slot_if_kafkas_producers_fill_a_l
 /// the node restarts once more before the gateway uses its claim.
 #[tokio::test]
 async fn a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured() {
+    expect_old_claims_to_be_revoked(2).await;
+}
+
+#[tokio::test]
+async fn a_claim_that_the_read_has_taken_back_is_not_honoured_before_any_restart() {
+    expect_old_claims_to_be_revoked(1).await;
+}
+
+async fn expect_old_claims_to_be_revoked(starts: usize) {
     for step in
         ["claimed", "taken-back", "taken-back-and-rolled", "taken-back-and-split", "taken-back-and-expired"]
     {
         let Sample { mut cluster, number: claimed_in, .. } = Sample::named(&format!("key-{step}"));
-        (0..2).for_each(|_| start_and_read(&mut cluster));
+        (0..starts).for_each(|_| start_and_read(&mut cluster));
         let topic = Topic::of(&cluster).await;
         let [ours, theirs] = topic.vans();
         let put = async |batch| topic.writer.append(&topic.stream, batch, None, PATIENCE).await;
