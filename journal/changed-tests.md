@@ -1071,4 +1071,25 @@ It now names predecessors, as the manual asks, under the same limit of 20 s. So 
 
 ## A hole that waits for its entry
 
-`only_a_client_that_never_overtakes_itself_jumps_where_no_loss_is_known` took any placement for a stored batch. [A hole is now a placement too](bugs/a-deposed-leader-saw-a-hole.md), so it asks whether the batch is new, as its neighbours do. It has had no second reader.
+`only_a_client_that_never_overtakes_itself_jumps_where_no_loss_is_known` took any placement for a stored batch. [A hole is now a placement too](bugs/a-deposed-leader-saw-a-hole.md), so it asks whether the batch is new, as its neighbours do. A second reader found it as strict: a refusal was never new, and the two that are stored must now be new too, where a repeat would have passed.
+
+## A second reading of the tests that start from samples
+
+A second reader, who wrote none of them, read each line that these files lost between `9d3d730a` and `64111e75`, beside the scripts in `tests/golden/recorder.patch` and `scripts/golden-stores`.
+Nothing was run, and the samples were not opened. The verdicts are model-labelled.
+
+| test | verdict |
+|---|---|
+| `a_migration_under_load_survives_a_crash_at_any_step` | **Weaker, and restored.** Its topic's native producer had become one of Kafka's, so no native reading reached an old topic during those crashes. `a_migration_with_a_native_producer_of_a_topic_…` plays that again |
+| `an_old_van_keeps_its_slot_if_kafkas_producers_fill_a_list_before_the_read` | **Weaker, and restored.** Its first turn came before the read, and now both come after. `--skip-reading` still leads there, which `an_old_van_keeps_its_slot_though_the_read_is_skipped` plays |
+| `a_claim_to_a_key_that_the_read_has_taken_back_is_not_honoured` | **Slightly weaker, and restored.** It had come to restart the node before every try, and `…_before_any_restart` does not. `Ok(0)` is back. So is the check of the roll, but that cannot fail, since a migration rolls every partition |
+| `an_old_topic_takes_no_write_until_it_has_been_read` | Its producer is Kafka's now. A native one must wait in `a_write_waits_until_its_topic_has_been_read_…`, after a restore, and one line holds up both |
+| The rest of `slot_claims/`, and `slot_jumps.rs` | As strict. The scripts have the old steps, and the tests the old assertions. `NotKept` went with serving at version 2. The keys of `store-expiring-vans-and-stray` expire 1,000 days after it was recorded, late in 2029 |
+| The rest of `migration.rs`, and `earlier_build.rs` | As strict, with more versions. Serving unmigrated went with `--migrate-now`. Three tests of going back now run this build against a later one |
+| `no_object_gives_a_producer_in_doubt_a_wrong_count` | Its turn with release 0.2 went with the old native protocol: no producer of today's can have written to a partition that that release archived. Readers of such objects keep their tests in `lost_holders.rs` |
+| `kafka_groups.rs` | As strict, through real gateways. The pause of 47 s follows their session. The known issue became a demand that the group wait |
+| `transactions.rs` | As strict. The turns that ran at version 4 went with it. The known issue became a demand that the group be held |
+| `lost_tables.rs` | As strict. A key's jump must be refused first and stored after 30 s, by the new rule for numbers |
+
+**A silent van after a restore** is tested in the simulator with the real producer: `after_a_restore_a_silent_van_has_time_to_resend_…` and five more in `numbers.rs`, `expect_jumps` in `heirs.rs`, and two thirds of the search's numbered vans.
+On real processes, `after_a_loss.rs` checks only its first refusal. **None was found that shows it going on after its 30 s,** so the audit's change stays weaker by that.

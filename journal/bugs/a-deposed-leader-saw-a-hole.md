@@ -9,6 +9,6 @@ Most clients hear of a young hole by a code that they retry, which is why it is 
 
 **A wrong guess.** We first had the refusal wait as an ack does. But an answer that adds no entry waits only for those in flight, and this leader had none. The seed failed at the same instant.
 
-**Not checked:** whether a deposed leader can likewise tell a transaction's batch that its slot is not in the transaction. No seed has shown that.
+**Transactions.** A deposed leader can likewise say that a batch's slot is not in its transaction. A second reader found that covered: the gateway then asks the coordinator, in `explain_refusals`, and has the client retry.
 
 **Test.** `a_deposed_leader_calls_no_batch_out_of_order`.
