@@ -100,7 +100,7 @@ The main job was `tidelog bench day.toml --rate-scale 0.1`, with all nine nodes 
 
 Those two are `--seed 107000024` and `--exactly-once --seed 109000129`, which we stopped after some minutes. In both, the store fails requests, the old cluster goes on writing, and `ReplayCut` is never over.
 The first had begun its restore at 10 s, had gone from catalogue 10 to 184, and was still replaying at 311 s. No check had failed by then. On 5727d25c the first passes and the second also runs long, but seeds shift with the code.
-They are not traced. We suspect the listings and read-backs that are still retried only as a whole, or that the replay starts again whenever the old cluster has swept its tails, which is new with the receipts.
+We suspected the listings and read-backs that are still retried only as a whole, or that the replay starts again whenever the old cluster has swept its tails, which is new with the receipts. [They have since been traced and fixed](bugs/a-replay-began-again-without-end.md).
 
 ## Real processes, on the last code
 

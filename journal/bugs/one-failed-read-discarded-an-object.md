@@ -26,4 +26,4 @@ The footer is still asked for once, so a store that is down is found as soon as 
 | More tries of each log | The chance of one falls with every chunk |
 | Repeat every read of an object | Readers have their own repeats, and would hear of an outage three times as late |
 
-A listing of many pages is still repeated only as a whole, and so is the read-back of a key table.
+A listing of many pages is still repeated only as a whole, and so is the read-back of a key table. [A replay now repeats each request](a-replay-began-again-without-end.md).

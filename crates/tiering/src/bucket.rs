@@ -124,7 +124,15 @@ impl dyn Bucket + '_ {
 pub(crate) async fn retried<T, F: Future<Output = Result<T, Error>>>(
     request: impl Fn() -> F,
 ) -> Result<T, Error> {
-    for _ in 1..TRIES {
+    repeated(TRIES, request).await
+}
+
+/// The same, with so many `tries`.
+pub(crate) async fn repeated<T, F: Future<Output = Result<T, Error>>>(
+    tries: usize,
+    request: impl Fn() -> F,
+) -> Result<T, Error> {
+    for _ in 1..tries {
         match request().await {
             Err(Error::Failed(_)) => {}
             answer => return answer,

@@ -41,6 +41,7 @@ mod golden;
 mod job;
 mod name;
 mod pages;
+mod patient;
 mod presence;
 mod reads;
 mod record;

@@ -5,6 +5,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use rand::Rng;
+use tidelog_protocol::Instant;
 use tidelog_protocol::wire::{
     Bootstrap, CutShare, Nonce, Refusal, ReplayedShare, Request, Response, RestoreAs, RestoreOptions,
     StorePlan,
@@ -13,8 +14,9 @@ use tidelog_protocol::wire::{
 use super::object_store::{CLAIM_TRIES, URL};
 use super::{Setup, World};
 use crate::objects::Service;
-use crate::{Checked, broken, require};
+use crate::{Checked, broken};
 
+/// For all of an operator's tries together. An old cluster that still writes makes each longer than the last.
 const LONGEST_REPLAY: Duration = Duration::from_secs(600);
 
 /// One run of `tidelog init --restore`.
@@ -73,7 +75,8 @@ impl World {
         spare.checker.stored.is_excused = true;
         spare.objects.state().objects = store.state().objects.clone();
         spare.add_node(1)?;
-        plan.shares = spare.try_to_replay(&plan, [0], 1)?.unwrap_or_default();
+        let deadline = spare.now + LONGEST_REPLAY;
+        plan.shares = spare.try_to_replay(&plan, ([0], 1), deadline)?.unwrap_or_default();
         let made = spare.objects.state();
         made.writes.keys().for_each(|name| store.state().put(name.clone(), made.objects[name].clone()));
         self.connect_operator(Some(node));
@@ -84,29 +87,35 @@ impl World {
     pub(super) fn replay_cut(&mut self, bootstrap: &Bootstrap, nodes: usize) -> Checked<Vec<ReplayedShare>> {
         let chosen = RestoreOptions { purpose: RestoreAs::Real, after_gaps: self.after_gaps };
         let plan = plan(URL.into(), bootstrap.clone(), chosen);
+        let deadline = self.now + LONGEST_REPLAY;
         if take(&mut self.mishaps.abandons_a_try) {
             self.objects.state().spoils_tails = true;
-            self.try_to_replay(&plan, 0..nodes, nodes)?;
+            self.try_to_replay(&plan, (0..nodes, nodes), deadline)?.ok();
         }
         self.objects.state().spoils_tails = self.mishaps.lacks_tails;
         let lost = self.mishaps.lost_share.take();
-        for _ in 0..CLAIM_TRIES {
-            if let Some(shares) =
-                self.try_to_replay(&plan, (0..nodes).filter(|it| Some(*it) != lost), nodes)?
-            {
-                self.objects.state().spoils_tails = false;
-                return Ok(shares);
+        let mut failures = Vec::new();
+        while failures.len() < CLAIM_TRIES && self.now < deadline {
+            match self.try_to_replay(&plan, ((0..nodes).filter(|it| Some(*it) != lost), nodes), deadline)? {
+                Ok(shares) => {
+                    self.objects.state().spoils_tails = false;
+                    return Ok(shares);
+                }
+                Err(why) => failures.push(why),
             }
         }
-        broken!(Recovery, "the cut is never replayed")
+        let tries = failures.len();
+        failures.dedup();
+        broken!(Recovery, "the cut is never replayed, in {tries} tries: {}", failures.join("; then "))
     }
 
+    /// Gives the nodes' receipts, or says why not.
     fn try_to_replay(
         &mut self,
         plan: &StorePlan,
-        nodes: impl IntoIterator<Item = usize>,
-        of: usize,
-    ) -> Checked<Option<Vec<ReplayedShare>>> {
+        (nodes, of): (impl IntoIterator<Item = usize>, usize),
+        deadline: Instant,
+    ) -> Checked<Result<Vec<ReplayedShare>, String>> {
         let busy = VecDeque::from_iter(nodes);
         let begin = |_| {
             let share =
@@ -114,24 +123,35 @@ impl World {
             Try { share, busy: busy.clone(), shares: Vec::new() }
         };
         let mut tries = Vec::from_iter((0..=usize::from(self.mishaps.has_a_rival)).map(begin));
-        let deadline = self.now + LONGEST_REPLAY;
-        while tries.iter().any(|it| !it.busy.is_empty()) {
-            require!(Recovery, self.now < deadline, "a replay never ends");
+        while let Some(node) = tries.iter().find_map(|it| it.busy.front()) {
+            if self.now >= deadline {
+                return Ok(Err(format!(
+                    "n{node} is still at it, {LONGEST_REPLAY:?} after the first try began"
+                )));
+            }
             for attempt in &mut tries {
-                if !self.ask_about(plan, attempt)? {
-                    return Ok(None);
+                if let Some(refusal) = self.ask_about(plan, attempt)? {
+                    return Ok(Err(refusal.to_string()));
                 }
             }
         }
-        Ok(tries.pop().map(|it| it.shares))
+        Ok(Ok(tries.pop().expect("there is a try").shares))
     }
 
-    /// Asks the next node that is busy, and says whether the try can go on.
-    fn ask_about(&mut self, plan: &StorePlan, Try { share, busy, shares }: &mut Try) -> Checked<bool> {
-        let Some(node) = busy.pop_front() else { return Ok(true) };
+    /// Asks the next node that is busy, and gives the refusal that ends the try, if any.
+    fn ask_about(
+        &mut self,
+        plan: &StorePlan,
+        Try { share, busy, shares }: &mut Try,
+    ) -> Checked<Option<Refusal>> {
+        let Some(node) = busy.pop_front() else { return Ok(None) };
         self.connect_operator(Some(node));
         let request = Request::ReplayCut(plan.clone(), CutShare { index: node as u32, ..*share });
-        let Ok(Response::ReplayCut(progress)) = self.ask(request)? else { return Ok(false) };
+        let progress = match self.ask(request)? {
+            Ok(Response::ReplayCut(progress)) => progress,
+            Ok(other) => broken!(Sanity, "n{node} answers a replay with {other:?}"),
+            Err(refusal) => return Ok(Some(refusal)),
+        };
         share.catalogue = share.catalogue.or(progress.catalogue);
         shares.extend(progress.replayed);
         if let Some(meanwhile) = self.mishaps.meanwhile.take_if(|_| share.catalogue.is_some()) {
@@ -146,7 +166,7 @@ impl World {
         if !progress.is_over {
             self.run_for(Duration::from_millis(10))?;
         }
-        Ok(true)
+        Ok(None)
     }
 }
 

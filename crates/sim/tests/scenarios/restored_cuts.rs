@@ -469,6 +469,24 @@ fn a_long_log_is_restored_from_a_store_that_fails_one_request_in_ten() {
     });
 }
 
+/// Each log takes about 200 requests, so most meet one that fails three times. `journal/bugs/a-replay-began-again-without-end.md`
+#[test]
+fn a_request_that_fails_again_and_again_does_not_begin_a_replay_afresh() {
+    let scenario =
+        shipping(3, 6).with_nodes(|it| (it.tiering.chunk_bytes, it.control.ship_every) = (4000, secs(1)));
+    scenario.losing_records().play(|s| {
+        for id in (1..=6).map(PartitionId) {
+            (0..20).for_each(|_| _ = s.save(Reading { padding_bytes: 4000, ..s.van_in(id).into() }));
+        }
+        until_cut(s);
+        lose_the_region(s);
+        s.set_store(Service { failure_share: 0.25, ..Service::GOOD });
+        restore(s, true);
+        s.set_store(Service::GOOD);
+        s.review_restore(|_| true);
+    });
+}
+
 #[test]
 fn a_long_log_is_uploaded_to_a_store_that_fails_one_request_in_ten() {
     with_a_long_log(|s| {

@@ -20,7 +20,7 @@ struct Tails(Vec<String>);
 
 impl Tails {
     async fn list(bucket: &dyn Bucket) -> Result<Self, Error> {
-        retried(|| bucket.list_all(TAILS)).await.map(Self)
+        bucket.list_all(TAILS).await.map(Self)
     }
 
     fn has(&self, id: TailId) -> bool {
@@ -41,8 +41,7 @@ pub(super) async fn choose(bucket: &dyn Bucket, newest: (u64, Catalogue)) -> Res
     if tails.are_all_there(&newest.1) {
         return Ok(newest);
     }
-    for number in retried(|| catalogue::numbers(bucket)).await?.into_iter().rev().filter(|it| *it < newest.0)
-    {
+    for number in catalogue::numbers(bucket).await?.into_iter().rev().filter(|it| *it < newest.0) {
         if let Some(earlier) = read_if_there(bucket, number).await?.filter(|it| tails.are_all_there(it))
             && may_stand_in(&earlier, &newest.1)?
         {
@@ -63,7 +62,7 @@ pub(super) async fn check_not_swept(
         return Ok(());
     }
     let tails = Tails::list(bucket).await?;
-    let (_, newest) = retried(|| Catalogue::newest(bucket)).await?.ok_or_else(catalogue::none_found)?;
+    let (_, newest) = Catalogue::newest(bucket).await?.ok_or_else(catalogue::none_found)?;
     let named = BTreeSet::from_iter(newest.manifest.objects());
     let swept = cut.manifest.objects().filter(|id| !tails.has(*id) && !named.contains(id)).collect();
     let moved = &cut.manifest.in_need_of(&swept) - &cut.manifest.finished(&newest.map()?);

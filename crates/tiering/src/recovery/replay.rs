@@ -21,6 +21,7 @@ use super::cuts;
 use super::salvage::{self, List, Replayed};
 use crate::bucket::retried;
 use crate::job::Jobs;
+use crate::patient::Patience;
 use crate::shipping::{LogReader, digest_with};
 use crate::{Bucket, Catalogue, Error, Options, Piece, TailId, claim};
 
@@ -30,7 +31,7 @@ const MAX_RUNNING: usize = 8;
 const CHUNKS_HELD: u64 = 6;
 /// Those of a small log come to so many times its stored size.
 const HELD_FOR_EACH_BYTE: u64 = 16;
-/// Each try of a log is under an attempt of its own, since the last one's upload may yet land.
+/// A log begins again if its upload fails or is spoilt. Each try is under an attempt of its own, since the last one's upload may yet land.
 const TRIES: u64 = 6;
 /// A client asks about its try a hundred times a second, but for a second now and then, while the node asks its seeds.
 const ABANDONED_AFTER: Duration = RECENT;
@@ -61,6 +62,7 @@ pub(crate) struct Replay {
     pub nonce: Nonce,
     url: String,
     means: Means,
+    patience: Patience,
     plan: Option<Arc<Plan>>,
     /// Each with how often it has been tried. The last is the next.
     waiting: Vec<(PartitionId, u64)>,
@@ -102,14 +104,14 @@ pub(crate) enum Step {
 impl Replay {
     pub fn begin((wish, share): (StorePlan, CutShare), means: Means, jobs: &mut Jobs<Step>) -> Self {
         let (url, Means { draw, options, .. }) = (wish.url.clone(), means.clone());
-        let work =
-            async move |it: Arc<dyn Bucket>| Step::Planned(plan(&*it, (&wish, share), draw, &options).await);
+        let work = async move |it| Step::Planned(plan(it, (&wish, share), draw, &options).await);
         jobs.spawn_blocking(work).aim_at(&url);
         let (plan, waiting, running, done, result) = Default::default();
         Self {
             nonce: share.nonce,
             url,
             means,
+            patience: Patience::default(),
             plan,
             waiting,
             running,
@@ -172,27 +174,29 @@ impl Replay {
         }) {
             self.running.insert(id, tries);
             self.jobs += 1;
-            let (plan, means) = (plan.clone(), self.means.clone());
+            let (plan, means, patience) = (plan.clone(), self.means.clone(), self.patience.clone());
             let work =
-                async move |it: Arc<dyn Bucket>| Step::Made(id, make(&*it, &plan, (id, tries), &means).await);
+                async move |it| Step::Made(id, make(&patience.with(it), &plan, (id, tries), &means).await);
             jobs.spawn_blocking(work).aim_at(&self.url);
         }
         if self.running.is_empty() {
             self.jobs += 1;
-            let done = std::mem::take(&mut self.done);
-            let work = async move |it: Arc<dyn Bucket>| Step::Published(publish(&*it, &plan, done).await);
+            let (done, patience) = (std::mem::take(&mut self.done), self.patience.clone());
+            let work = async move |it| Step::Published(publish((it, &patience), &plan, done).await);
             jobs.spawn_blocking(work).aim_at(&self.url);
         }
     }
 }
 
 async fn plan(
-    bucket: &dyn Bucket,
+    bare: Arc<dyn Bucket>,
     (wish, share): (&StorePlan, CutShare),
     draw: u64,
     options: &Options,
 ) -> Result<Option<Box<Plan>>, Error> {
-    let Some(newest) = retried(|| Catalogue::newest(bucket)).await? else { return Ok(None) };
+    // A store that has yet to answer may be down, or the wrong one, and that should be told soon.
+    let Some(newest) = retried(|| Catalogue::newest(&*bare)).await? else { return Ok(None) };
+    let bucket = &Patience::default().with(bare);
     if newest.1.cluster == wish.bootstrap.cluster || !claim::may_restore(wish, &newest.1.map()?, options) {
         return Ok(None);
     }
@@ -200,7 +204,7 @@ async fn plan(
         None if newest.1.manifest.ends().next().is_none() => return Ok(None),
         None => cuts::choose(bucket, newest).await?,
         Some(number) if number == newest.0 => newest,
-        Some(number) => match retried(|| Catalogue::read(bucket, number)).await {
+        Some(number) => match Catalogue::read(bucket, number).await {
             // The old cluster is still running, and has swept it.
             Err(Error::Missing(_)) => newest,
             read => (number, read?),
@@ -255,7 +259,12 @@ async fn make(
     Ok(Made { log: Some(log), is_complete })
 }
 
-async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, Made>) -> Result<(), Error> {
+async fn publish(
+    (bare, patience): (Arc<dyn Bucket>, &Patience),
+    plan: &Plan,
+    done: BTreeMap<PartitionId, Made>,
+) -> Result<(), Error> {
+    let bucket = &patience.with(bare);
     let complete: BTreeSet<_> = done.iter().filter(|(_, made)| made.is_complete).map(|(id, _)| *id).collect();
     let ours = plan.cut.manifest.ends().map(|(id, _)| id).filter(|id| is_in(plan.share, *id));
     cuts::check_not_swept(bucket, &plan.cut, &ours.filter(|id| !complete.contains(id)).collect()).await?;
@@ -274,5 +283,5 @@ async fn publish(bucket: &dyn Bucket, plan: &Plan, done: BTreeMap<PartitionId, M
         untold: Default::default(),
         cut: Some(Replayed { catalogue: plan.number, heading: plan.cut.heading(), complete }),
     };
-    retried(|| salvage::publish(bucket, (plan.cut.cluster, plan.attempt), &list)).await
+    patience.ask(|| salvage::publish(bucket, (plan.cut.cluster, plan.attempt), &list)).await
 }

@@ -13,7 +13,6 @@ use tidelog_protocol::thresholds::Threshold;
 use tidelog_protocol::{Ending, Numbered, PartitionId, StreamId, Timestamp, marks};
 
 use super::Piece;
-use crate::bucket::retried;
 use crate::sizes::AT_ONCE;
 use crate::{Bucket, Error, Name, record};
 
@@ -142,7 +141,7 @@ impl Manifest {
         };
         let folios = Vec::from_iter(self.folios.iter().filter(|it| it.logs.keys().any(|id| wanted(*id))));
         for batch in folios.chunks(AT_ONCE) {
-            let read = |id| retried(move || record::read::<Vec<Tail>>(bucket, Name::Tail(id)));
+            let read = |id| record::read::<Vec<Tail>>(bucket, Name::Tail(id));
             for (folio, tails) in batch.iter().zip(join_all(batch.iter().map(|it| read(it.id))).await) {
                 match tails {
                     Err(error) if error.bad_object().is_some() => {}

@@ -45,6 +45,7 @@ impl Piece {
 }
 
 /// Reads a log from its first entry on, as far as its pieces lead without a gap. It holds a window of their bytes at a time.
+/// It repeats no request, so its store should be [patient](crate::patient).
 pub(crate) struct LogReader<'a> {
     /// Those that have yet to be asked for, in the order of their first indexes. They may overlap.
     pieces: &'a [(TailId, Piece)],
@@ -103,8 +104,7 @@ impl<'a> LogReader<'a> {
             bytes += end - start;
             wanted.push((Name::Tail(*tail).to_string(), piece, start..end));
         }
-        let got =
-            join_all(wanted.iter().map(|(name, _, span)| retried(|| bucket.get(name, Some(span.clone())))));
+        let got = join_all(wanted.iter().map(|(name, _, span)| bucket.get(name, Some(span.clone()))));
         for (bytes, (_, piece, span)) in got.await.into_iter().zip(&wanted) {
             let bytes = match bytes {
                 Err(error) if error.bad_object().is_some() => None,
