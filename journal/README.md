@@ -815,6 +815,8 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [A rescue brought back an aborted transaction's records](bugs/a-rescue-brought-back-an-aborted-transaction.md)
   - [A rescue remembered that it had found nothing](bugs/a-rescue-remembered-that-it-had-found-nothing.md)
   - [Two restores at once never ended, and a restore waited for each node in turn](bugs/two-restores-took-turns-without-end.md)
+  - [Two restores that named different nodes both failed](bugs/two-restores-of-different-nodes.md)
+  - [A replay began again without end](bugs/a-replay-began-again-without-end.md)
   - [A replay delivered readings that had only been kept, and a count missed a commit](bugs/a-replay-delivered-kept-readings.md)
   - [A deposed leader called a batch out of order](bugs/a-deposed-leader-saw-a-hole.md)
   - [The loop waited for a thread that had almost no priority](bugs/the-loop-waited-for-a-nice-thread.md)

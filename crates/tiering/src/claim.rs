@@ -28,11 +28,12 @@ const CHUNKS_READ_BACK: u64 = 8;
 const STREAMS_NAMED: usize = 16;
 
 /// `racer` must differ from one call to the next. A cluster that is `running`, with that map, may begin again in an emptied store.
+/// This node may have `joined` a cluster already, and can then never be in another.
 pub(crate) async fn prepare(
     bucket: &dyn Bucket,
     plan @ StorePlan { url, bootstrap, claim, restore: chosen, .. }: &StorePlan,
     racer: (NodeId, Timestamp),
-    running: Option<&Map>,
+    (joined, running): (Option<&Bootstrap>, Option<&Map>),
     (options, find_undecided): (&Options, FindUndecided),
 ) -> Result<Option<Restored>, Error> {
     let (bare, wary) = (bucket, Wary::of(bucket));
@@ -40,6 +41,12 @@ pub(crate) async fn prepare(
     let is_restore = bootstrap.restore_from.as_ref() == Some(url);
     let (chosen, after_gaps) =
         (chosen.filter(|_| is_restore), chosen.map_or(AfterGaps::Refuse, |it| it.after_gaps));
+    let has_joined_it = joined.is_some_and(|it| it.is_of_same_cluster(bootstrap));
+    // Another restore has got this node first. This one could never start, and its claim would close that one.
+    if is_restore && joined.is_some() && !has_joined_it && plan.nodes.iter().any(|it| it.member.id == racer.0)
+    {
+        return Err(Error::Failed("this node is in a cluster already".into()));
+    }
     let bytes_to_read = CHUNKS_READ_BACK * options.chunk_bytes as u64;
     let mut lost = (LostObjects::new(*claim, bytes_to_read), Undecided::new(find_undecided));
     let mut has_noted_choice = false;
@@ -66,6 +73,11 @@ pub(crate) async fn prepare(
                     fence::raise(bucket, &ours.map()?, number).await?;
                 }
                 return choice::check(bucket, ours.cluster, after_gaps).await.map(|()| ours.restored);
+            }
+            Some((_, later))
+                if chosen.is_some() && has_joined_it && descends_from(&later, bootstrap.cluster)? =>
+            {
+                return Err(taken_over_by(later.cluster));
             }
             Some((number, old)) if let Some(chosen) = chosen => {
                 let (draft, ended_at, had_a_choice) =
@@ -287,6 +299,17 @@ async fn race(bucket: &dyn Bucket, name: &str) -> Result<(), Error> {
     }
     let failure = results.into_iter().find(|result| matches!(result, Err(Error::Failed(_))));
     failure.filter(|_| winners == 0).unwrap_or(deleted)
+}
+
+fn descends_from(catalogue: &Catalogue, cluster: ClusterId) -> Result<bool, Error> {
+    Ok(catalogue.map()?.forebears().iter().any(|it| it.cluster == cluster))
+}
+
+fn taken_over_by(cluster: ClusterId) -> Error {
+    Error::Failed(format!(
+        "a later restore has taken it from these nodes, for cluster {cluster}. Use that cluster if it has started. Otherwise start \
+         nodes with new, empty folders, and run one restore"
+    ))
 }
 
 pub(crate) fn belongs_to(cluster: ClusterId) -> Error {

@@ -40,7 +40,8 @@ pub(crate) async fn raise(bucket: &dyn Bucket, map: &Map, claim: u64) -> Result<
 async fn look(bucket: &dyn Bucket, cluster: ClusterId) -> Option<Fence> {
     let name = Name::Fence(cluster);
     bucket.size(&name.to_string()).await.ok()??;
-    record::read(bucket, name).await.ok()
+    // Its nodes may have lost an earlier claim to another restore, and so be among their own forebears.
+    record::read::<Fence>(bucket, name).await.ok().filter(|it| it.by != cluster)
 }
 
 /// When a look began, and the fence that it found.

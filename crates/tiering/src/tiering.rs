@@ -189,11 +189,11 @@ impl Tiering {
         }
     }
 
-    /// Tries a store for `tidelog init`, on the node `me`. A call that comes during another is to be repeated.
+    /// Tries a store for `tidelog init`, on the node `me`, which may have `joined` a cluster. A call that comes during another is to be repeated.
     pub fn prepare(
         &mut self,
         now: Now,
-        (me, map): (NodeId, &Map),
+        (me, joined, map): (NodeId, Option<Bootstrap>, &Map),
         call: Call,
         plan: StorePlan,
         find_undecided: crate::FindUndecided,
@@ -206,7 +206,7 @@ impl Tiering {
                     &*bucket,
                     &plan,
                     (me, now.wall),
-                    running.as_ref(),
+                    (joined.as_ref(), running.as_ref()),
                     (&options, find_undecided),
                 );
                 Outcome::Prepared(call, preparing.await)

@@ -54,7 +54,8 @@ impl Clients {
                 cx.reply(call, reply);
             }
             Request::PrepareStore(plan) => {
-                cx.tiering.prepare(cx.now, (cx.me, map), call, plan, first_undecided)
+                let joined = cx.peers.transport().bootstrap.clone();
+                cx.tiering.prepare(cx.now, (cx.me, joined, map), call, plan, first_undecided)
             }
             Request::ReplayCut(..) if cx.peers.transport().bootstrap.is_some() => {
                 cx.reply(call, Err(Refusal::Invalid("this node is in a cluster already".into())))

@@ -125,6 +125,12 @@ pub async fn run(Args { store, take_over_store, reopen, session }: Args) -> Resu
         }
     };
     if tokio::time::timeout(session.timeout(), led).await.is_err() {
+        // Its first map is in the store, which another restore may have taken since. A repeat says so.
+        if let Some((url, options)) = restore
+            && let Err(error @ tidelog_client::Error::BadStore { .. }) = admin.restore(url, options).await
+        {
+            return Err(error.into());
+        }
         anyhow::bail!(
             "the cluster is bootstrapped but has no leader: check that its nodes can reach each other"
         );

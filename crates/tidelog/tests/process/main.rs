@@ -47,4 +47,5 @@ mod streams;
 mod support;
 mod top;
 mod trips;
+mod two_restores;
 mod zones;
