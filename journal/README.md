@@ -818,6 +818,7 @@ Independent tests found about sixty bugs in what that release had added, mostly 
   - [Two restores that named different nodes both failed](bugs/two-restores-of-different-nodes.md)
   - [A replay began again without end](bugs/a-replay-began-again-without-end.md)
   - [A replay delivered readings that had only been kept, and a count missed a commit](bugs/a-replay-delivered-kept-readings.md)
+  - [What `salvage --after` must print, from first principles](bugs/salvage-after-from-first-principles.md)
   - [A deposed leader called a batch out of order](bugs/a-deposed-leader-saw-a-hole.md)
   - [The loop waited for a thread that had almost no priority](bugs/the-loop-waited-for-a-nice-thread.md)
   - [A partition that had to roll rested first](bugs/a-rest-held-up-a-migrations-roll.md)

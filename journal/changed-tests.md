@@ -1093,3 +1093,8 @@ Nothing was run, and the samples were not opened. The verdicts are model-labelle
 
 **A silent van after a restore** is tested in the simulator with the real producer: `after_a_restore_a_silent_van_has_time_to_resend_…` and five more in `numbers.rs`, `expect_jumps` in `heirs.rs`, and two thirds of the search's numbered vans.
 On real processes, `after_a_loss.rs` checks only its first refusal. **None was found that shows it going on after its 30 s,** so the audit's change stays weaker by that.
+
+## Hidden records come back
+
+`test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut` asserted that a replay leaves out what a transaction had written before the cut. [Those records are now printed](bugs/salvage-after-from-first-principles.md), so it demands them, once and in order, and no longer looks for them with `read_uncommitted`.
+`a_lost_commit_is_counted_though_its_records_are_not_lost` went with the function that it tested. The same test of real processes has that case, as its topic `early`. Neither change has had a second reader.

@@ -23,13 +23,13 @@ It waits for its key's other lines, since it may be a copy of one. Test: `a_resc
 
 A transaction's records were in the cut, and its commit was not. The restored cluster rightly hides them. But the count said 0 and 0, so an operator would have emptied the only folders that prove the commit.
 Commits now have a column, and need `--transactions` as records do. The count can be too high: the cut may have had the decision, and lacked only the marker.
-For the same reason the earlier records are not printed. The folders cannot tell whether the restored cluster shows them, and a replay would double those that it does. Test: `a_lost_commit_is_counted_though_its_records_are_not_lost`.
+For the same reason the earlier records are not printed. The folders cannot tell whether the restored cluster shows them, and a replay would double those that it does. [The restored store can tell](salvage-after-from-first-principles.md), so they are now printed, and the count is exact.
 
 ## A commit that had no marker yet
 
 A commit is confirmed once its coordinator has saved it. If the region died before the markers were written, the replay refused the records as undecided, like those of an open transaction: in two of a tester's four runs.
 The same folders have the coordinators' logs. `salvage --after` now asks them by the rule that a salvage before a restore uses, and counts and prints a marker for each committed transaction that a partition's log leaves open.
-It still misses one whose records are all in sealed partitions that the restore has whole. The restore lists those records as possibly lost. Test: `test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of`.
+That still missed one whose records were all in sealed partitions that the restore had whole, until [the whole command was worked out anew](salvage-after-from-first-principles.md). Test: `test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of`.
 
 ## Compacted transactions
 

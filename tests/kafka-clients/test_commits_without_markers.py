@@ -13,7 +13,6 @@ from nodes import Nodes
 from programs import read, wait_for
 from test_after_an_abort import Job, values
 from test_failover import paused
-from test_known_issues import WrongLog, known_issue
 from test_restored_offsets import has_offset, stage_offset
 from test_restores import archive, cluster, spoil_tails
 from test_transactions import begin
@@ -151,17 +150,8 @@ def lose_untold_commits(tmp_path: Path, are_archived: bool) -> tuple[str, list[P
     return f"file://{tmp_path}/copy", folders
 
 
-@known_issue("it reads no partition that the restore has whole")
-def test_the_old_folders_count_an_untold_commit_whose_records_were_archived(tmp_path: Path) -> None:
-    store, folders = lose_untold_commits(tmp_path, are_archived=True)
-    with cluster(tmp_path / "new", "--restore", store) as site:
-        counts = site.nodes.json("salvage", *folders, "--after", store)
-        if not any(it["commits"] for it in counts):
-            raise WrongLog(counts)
-
-
-def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
-    topic, (store, folders) = "pay", lose_untold_commits(tmp_path, are_archived=False)
+def expect_untold_commits_back(tmp_path: Path, are_archived: bool) -> None:
+    topic, (store, folders) = "pay", lose_untold_commits(tmp_path, are_archived)
     with cluster(tmp_path / "new", "--restore", store) as site:
         salvage = ["salvage", *folders, "--after", store]
         assert [it["commits"] for it in site.nodes.json(*salvage) if it["stream"] == topic] == [3]
@@ -170,6 +160,14 @@ def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_p
         with pytest.raises(subprocess.CalledProcessError):
             site.nodes.tidelog("produce", topic, input=lines)
         assert values(site, topic) == ["a", "b", "c"]
+
+
+def test_the_old_folders_count_an_untold_commit_whose_records_were_archived(tmp_path: Path) -> None:
+    expect_untold_commits_back(tmp_path, are_archived=True)
+
+
+def test_the_old_folders_give_back_a_commit_that_its_slot_had_not_heard_of(tmp_path: Path) -> None:
+    expect_untold_commits_back(tmp_path, are_archived=False)
 
 
 def test_after_a_salvage_of_one_folder_a_jobs_group_waits_until_it_is_reset(tmp_path: Path) -> None:

@@ -32,4 +32,4 @@ pub use kafka::Consumers as KafkaConsumers;
 pub use owners::Credentials;
 pub use shard::{Command, CoordinatorShard, Effect};
 pub use skips::Skips;
-pub use transactions::{Addressee, Receipt, Remains, Transactions, Whereabouts};
+pub use transactions::{Addressee, MOST_RUNS_OF_COMMITS, Receipt, Remains, Transactions, Whereabouts};

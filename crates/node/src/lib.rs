@@ -65,7 +65,7 @@ pub use node::{Node, Suspended};
 pub use recovery::cut_bounds::CutBounds;
 pub use recovery::departure::GivenUp;
 pub use recovery::identity::DuplicateNode;
-pub use recovery::lost_records::{LostCounts, LostRecords};
+pub use recovery::lost_records::{LostCounts, LostRecords, StreamLoss};
 pub use recovery::salvage::{Salvage, SalvageError, SalvageReport};
 pub use tidelog_consensus::{Group, Purpose};
 pub use tidelog_replica::{Phase, Signal, Tuning, Verdicts};

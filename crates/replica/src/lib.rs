@@ -45,7 +45,7 @@ pub use receipts::find_receipts;
 pub use replica::{Backlog, FULL_ENTRY_BYTES, MAX_WAITING_BYTES, Replica};
 pub use request::{Answer, Effect, PartitionRequest, Question, SlotNotice, Task};
 pub use signal::Signal;
-pub use slots::{undecided_spans, undecided_transactions};
+pub use slots::{first_undecided_records, undecided_spans, undecided_transactions};
 pub use spec::{Heir, Outlook, Spec, Tuning};
 pub use state::Phase;
 pub use surviving_log::SurvivingLog;

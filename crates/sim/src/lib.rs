@@ -29,7 +29,7 @@ pub use objects::Service;
 pub use replica_state::ReplicaState;
 pub use run::{Marks, Run, watched};
 pub use tidelog_check::{Checked, Place, Promise, Reading, Values, Van, Violation, WriteId, broken, require};
-pub use world::{Damage, DiskSpeed, Producer, Restoration, SavedCluster, Setup, World};
+pub use world::{Damage, DiskSpeed, Printed, Producer, Restoration, SavedCluster, Setup, World};
 
 /// What a producer said of a write.
 pub type Answer = tidelog_check::Answer<tidelog_client::Reason>;

@@ -57,7 +57,7 @@ pub use ends::LogEnds;
 pub use entry::{Entry, HardState, Snapshot};
 pub use error::{Fatal, OpenError, Unavailable, WriteError};
 pub use lane::Lane;
-pub use lines::{LostLines, append_lost_lines, line_of_a_commit};
+pub use lines::{line_of_a_commit, line_to_replay};
 pub use log::{Absent, Log};
 pub use object::{Export, Layout, OldForm, Selection};
 pub use options::Options;

@@ -1,8 +1,5 @@
 //! Records as the lines of JSON that `tidelog produce` reads.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use tidelog_block::Block;
@@ -27,57 +24,7 @@ pub(crate) fn append_lines_to_resend(partition: PartitionId, block: &[u8], out: 
     append(partition, block, Use::Resend, out)
 }
 
-/// What [`append_lost_lines`] has found in a block.
-#[derive(Debug, Default)]
-pub struct LostLines {
-    /// How many records are of no transaction.
-    pub lines: u64,
-    /// How many are of one.
-    pub in_transactions: u64,
-    /// How many markers say that one committed. Its records may be at earlier offsets.
-    pub commits: u64,
-    /// The offset after the block's last record.
-    pub end: Offset,
-}
-
-impl LostLines {
-    fn count(&mut self, part: Option<TransactionPart>) {
-        match part.map(|it| it.outcome()) {
-            None => self.lines += 1,
-            Some(None) => self.in_transactions += 1,
-            Some(Some(outcome)) => self.commits += u64::from(outcome == Outcome::Committed),
-        }
-    }
-}
-
-/// Adds a line to replay for each of the block's records at these offsets. Transactions' records and markers get one only if asked.
-/// It keeps `unmarked` as the transactions that have a record and no marker in the log so far, at any offset.
-pub fn append_lost_lines(
-    partition: PartitionId,
-    block: &[u8],
-    (offsets, with_transactions): (&Range<Offset>, bool),
-    unmarked: &mut BTreeSet<TransactionId>,
-    out: &mut Vec<u8>,
-) -> LostLines {
-    let mut found = LostLines::default();
-    let Ok(block) = Block::parse(block) else { return found };
-    for saved in block.records().unwrap_or_default().iter() {
-        found.end = saved.offset + 1;
-        match saved.record.transaction.filter(|_| saved.offset < offsets.end) {
-            Some(marker) if marker.outcome().is_some() => _ = unmarked.remove(&marker.id()),
-            part => unmarked.extend(part.map(|it| it.id())),
-        }
-        if offsets.contains(&saved.offset) {
-            found.count(saved.record.transaction);
-            if with_transactions || saved.record.transaction.is_none() {
-                out.extend_from_slice(line_to_replay(partition, saved).as_bytes());
-            }
-        }
-    }
-    found
-}
-
-/// The line of a commit's marker that a log lacks, as if it had that at `offset`.
+/// The line of a commit's marker, as if a log had that at `offset`.
 pub fn line_of_a_commit(partition: PartitionId, offset: Offset, id: TransactionId) -> String {
     let transaction = Some(TransactionPart::new(id, Some(Outcome::Committed)));
     let record = Record { transaction, ..Record::new(KeyHash(0), &[], &[]) };
@@ -105,8 +52,8 @@ fn append(partition: PartitionId, block: &[u8], usage: Use, out: &mut Vec<u8>) -
     records.len() as u64
 }
 
-/// One record's line, as [`append_lines_to_replay`] writes it.
-pub(crate) fn line_to_replay(partition: PartitionId, saved: &SavedRecord<'_>) -> String {
+/// One record's line, if it has left a stream and may be put back in it.
+pub fn line_to_replay(partition: PartitionId, saved: &SavedRecord<'_>) -> String {
     line(partition, saved, Use::Replay)
 }
 
@@ -181,13 +128,4 @@ fn quoted(text: &str) -> String {
 fn any_bytes_make_a_field() {
     assert_eq!(field("key", "a \"b\" \\ é\n".as_bytes()), r#""key":"a \"b\" \\ é\u000a""#);
     assert_eq!(field("value", &[0xff]), r#""value_base64":"/w==""#);
-}
-
-#[test]
-fn a_lost_commit_is_counted_though_its_records_are_not_lost() {
-    let mut lost = LostLines::default();
-    for outcome in [Outcome::Committed, Outcome::Aborted] {
-        lost.count(Some(TransactionPart::new(tidelog_protocol::TransactionId(1), Some(outcome))));
-    }
-    assert_eq!((lost.lines, lost.in_transactions, lost.commits), (0, 0, 1));
 }

@@ -69,7 +69,7 @@ pub use pages::{Lookup, Pinned, read_page, write_page};
 pub use presence::unlisted;
 pub use reads::{Ask, Stored};
 pub use recovery::replay::{LogReplay, ReplayLog};
-pub use recovery::{FindUndecided, Keys, salvage};
+pub use recovery::{FindUndecided, Keys, LastPartition, Successor, salvage};
 pub use second_look::Look;
 pub use shipping::{Manifest, Mark, MarkId, Piece, Receipt, Run, Runs, Shipping, TailId};
 pub use tiering::{Done, Event, Job, Options, Tiering};

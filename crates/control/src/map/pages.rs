@@ -194,6 +194,15 @@ impl Map {
         self.lineages().flat_map(|lineage| &lineage.pages).map(|page| page.attempt)
     }
 
+    /// Each page of a stream, with its last partition, and where its records of each hash end.
+    pub fn ends_of_pages(
+        &self,
+        stream: StreamId,
+    ) -> impl Iterator<Item = (Attempt, PartitionId, &RangeMap<Offset>)> {
+        let pages = self.streams.get(&stream).into_iter().flat_map(|lineage| &lineage.pages);
+        pages.map(|page| (page.attempt, page.last, &page.ends))
+    }
+
     /// The page that a partition has been moved to.
     pub fn page_of(&self, id: PartitionId) -> Option<Attempt> {
         self.summary_of(id).map(|page| page.attempt)

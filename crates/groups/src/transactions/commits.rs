@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidelog_protocol::{TransactionId, TransactionRun};
 
-/// Each abort ends a run, so it reaches back over so many of those. A commit is needed until its markers are archived, which
+/// Each abort ends a run, so a shard's list of commits reaches back over so many of those. A commit is needed until its markers are archived, which
 /// can take an hour. At most they add about 130 kB to a catalogue.
-const MOST_RUNS: usize = 16_384;
+pub const MOST_RUNS_OF_COMMITS: usize = 16_384;
 
 /// The first and the last id of each unbroken run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ impl FinishedCommits {
             (first, last) = (first.min(TransactionId(start)), last.max(TransactionId(end)));
         }
         self.0.insert(first.0, last.0);
-        if self.0.len() > MOST_RUNS {
+        if self.0.len() > MOST_RUNS_OF_COMMITS {
             self.0.pop_first();
         }
     }
@@ -63,7 +63,7 @@ mod tests {
     fn only_aborts_push_a_commit_out() {
         let mut commits = FinishedCommits::default();
         (1..100_000).for_each(|serial| commits.insert(id(serial).into()));
-        (1..MOST_RUNS as u64).for_each(|aborts| commits.insert(id(99_999 + 2 * aborts).into()));
+        (1..MOST_RUNS_OF_COMMITS as u64).for_each(|aborts| commits.insert(id(99_999 + 2 * aborts).into()));
         assert!(commits.contains(id(1)));
         commits.insert(id(200_000).into());
         assert!(!commits.contains(id(1)));

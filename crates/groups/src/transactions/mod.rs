@@ -20,6 +20,7 @@ use tidelog_protocol::{Numbered, Outcome, Timestamp, TransactionId, TransactionR
 
 use crate::kafka::KafkaGroups;
 use crate::shard::{BYTES_PER_RUN, Rules};
+pub use commits::MOST_RUNS_OF_COMMITS;
 pub(crate) use courier::Courier;
 pub use courier::{Addressee, Receipt, Whereabouts};
 use ids::Ids;

@@ -51,7 +51,7 @@ pub(crate) use postdated::DraftPostdates;
 pub(crate) use slot::SlotSafeguards;
 pub(crate) use stamper::{Drafting, Placement, Stamper};
 pub(crate) use table::{SlotAdvances, SlotChecks, SlotRows, SlotTable};
-pub use undecided::{undecided_spans, undecided_transactions};
+pub use undecided::{first_undecided_records, undecided_spans, undecided_transactions};
 pub(crate) use voids::Tails;
 #[cfg(test)]
 pub(crate) use {

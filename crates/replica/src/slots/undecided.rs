@@ -20,6 +20,16 @@ pub fn undecided_transactions(tables: Bytes) -> BTreeMap<u32, BTreeSet<Transacti
         .collect()
 }
 
+/// The slot offset of the first record of each of those, by its slot and its id.
+pub fn first_undecided_records(tables: Bytes) -> BTreeMap<(u32, TransactionId), u64> {
+    let mut firsts = BTreeMap::new();
+    for (number, slot) in slot_rows_in(tables).into_iter().flat_map(|it| it.slots) {
+        let undecided = slot.ledger.iter().flat_map(|it| it.undecided());
+        firsts.extend(undecided.map(|(_, id, first)| ((number, id), first)));
+    }
+    firsts
+}
+
 /// The spans of the slots that have undecided records, unless the file has no table of slots. Of two that overlap, the first is right.
 ///
 /// A transaction's first record and each producer's last few batches are known exactly. The rest of what lies between a transaction's

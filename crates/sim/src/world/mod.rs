@@ -12,6 +12,7 @@ mod faults;
 mod files;
 mod giving_up;
 mod kafka_members;
+mod lost_records;
 mod meter;
 mod object_store;
 mod ports;
@@ -50,6 +51,7 @@ use crate::host::PerHost;
 use crate::net::{Arrival, Closing, Net, Packets, Sockets};
 use crate::objects::{ObjectStore, Service};
 use crate::{Checked, Host, require, trace};
+pub use lost_records::Printed;
 
 /// A process that asks for this many turns at once, with nothing new to look at, would burn a core.
 const MAX_IDLE_SPINS: u32 = 2000;

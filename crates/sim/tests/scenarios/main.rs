@@ -74,6 +74,7 @@ mod lifelines;
 mod links;
 mod lost_holders;
 mod lost_objects;
+mod lost_records;
 mod lost_tables;
 mod lost_tables_and_faults;
 mod lost_zone;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tidelog_server::{LostCounts, LostRecords};
 
@@ -41,7 +41,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Transactions {
-    /// Print them with their markers, so that `produce` stores those that committed
+    /// Print those that were not aborted, with a marker for each commit, so that `produce` stores only the committed ones
     Print,
     /// Leave them out, since a job has written them again
     Skip,
@@ -57,44 +57,41 @@ pub fn run(Args { dirs, object_store, restored, after, stream, transactions, jso
 }
 
 fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transactions>) -> Result<()> {
-    let names = output::list(lost.streams());
+    let Some(loss) = lost.of_stream(stream) else {
+        let names = output::list(lost.streams());
+        bail!(
+            "the folders have no stream `{stream}` that the restored cluster has not deleted: they have {names}"
+        );
+    };
+    let LostCounts { in_transactions, compacted, commits, .. } = loss.counts;
+    let with_transactions = transactions == Some(Transactions::Print);
     ensure!(
-        lost.streams().any(|it| it == stream),
-        "the folders have no stream `{stream}` that the restored cluster has not deleted: they have {names}"
+        with_transactions || compacted == 0,
+        "`{stream}` has lost {} that compaction has rewritten, so nothing shows which were of transactions. If only a job \
+         writes this topic, and has written them again, replay nothing. Otherwise give `--transactions print`, and take the job's out",
+        output::count(compacted, "record")
+    );
+    ensure!(
+        transactions.is_some() || in_transactions == 0,
+        "`{stream}` has lost {} and {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
+         restore from a whole cut makes sure of, or else `--transactions print`",
+        output::count(in_transactions, "record"),
+        output::count(commits, "commit")
     );
     let mut out = std::io::stdout().lock();
-    if transactions != Some(Transactions::Print) {
-        let LostCounts { in_transactions, compacted, commits, .. } =
-            lost.read((stream, false), |_| anyhow::Ok(()))?;
-        ensure!(
-            compacted == 0,
-            "`{stream}` has lost {} that compaction has rewritten, so nothing shows which were of transactions. If only a job \
-             writes this topic, and has written them again, replay nothing. Otherwise give `--transactions print`, and take the job's out",
-            output::count(compacted, "record")
-        );
-        ensure!(
-            transactions.is_some() || in_transactions + commits == 0,
-            "`{stream}` has lost {} and {} of transactions. Give `--transactions skip` if a job has written them again, which only a \
-             restore from a whole cut makes sure of, or else `--transactions print`",
-            output::count(in_transactions, "record"),
-            output::count(commits, "commit")
-        );
-    }
-    let wanted = (stream, transactions == Some(Transactions::Print));
-    let LostCounts { incomplete, .. } = lost.read(wanted, |lines| out.write_all(lines))?;
+    let incomplete = loss.write(with_transactions, |lines| out.write_all(lines))?;
     out.flush()?;
     ensure!(
         incomplete.is_empty(),
-        "all that these folders have is printed, but they lack some records of these partitions, so add other folders, or \
-         `tidelog dump` their objects if the old store has any: {}",
+        "all that these folders show to be lost is printed, but these partitions may have lost more, so add other folders, or \
+         `tidelog dump` their files or objects and compare those with the restored cluster: {}",
         output::list(incomplete)
     );
     Ok(())
 }
 
 fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
-    let count = |stream| lost.read((stream, false), |_| anyhow::Ok(())).map(|counts| (stream, counts));
-    let streams = lost.streams().map(count).collect::<Result<Vec<_>>>()?;
+    let streams = Vec::from_iter(lost.streams().filter_map(|it| Some((it, lost.of_stream(it)?.counts))));
     if json {
         return streams.into_iter().try_for_each(|(stream, it)| {
             output::line(json!({
@@ -108,7 +105,7 @@ fn count_lost(lost: &LostRecords, json: bool) -> Result<()> {
         format!("{stream}\t{records}\t{in_transactions}\t{commits}\t{}", output::list(incomplete))
     };
     output::table(
-        "STREAM\tRECORDS\tIN TRANSACTIONS\tCOMMITS\tPARTITIONS THAT OTHER FOLDERS HAVE",
+        "STREAM\tRECORDS\tIN TRANSACTIONS\tCOMMITS\tPARTITIONS THAT MAY HAVE LOST MORE",
         streams.into_iter().map(row),
     )
 }

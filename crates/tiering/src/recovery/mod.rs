@@ -10,6 +10,7 @@
 //! | [`horizon`] | keeps the sweep from objects that a restored map does not know |
 //! | [`keys`] | reads an ancestor's keys for an heir |
 //! | [`undecided`] | lists the records whose transactions a restore aborts |
+//! | [`successor`] | says what a restored cluster has of the old one's partitions |
 //! | [`other_generations`] | rescues a compacted partition whose object a later round has replaced |
 
 pub(crate) mod check;
@@ -22,11 +23,13 @@ pub(crate) mod other_generations;
 pub(crate) mod outcomes;
 pub(crate) mod replay;
 pub mod salvage;
+mod successor;
 mod undecided;
 
 pub(crate) use horizon::Horizon;
 pub use keys::Keys;
 pub(crate) use keys::Turns;
 pub(crate) use lost_objects::LostObjects;
+pub use successor::{LastPartition, Successor};
 pub use undecided::FindUndecided;
 pub(crate) use undecided::Undecided;

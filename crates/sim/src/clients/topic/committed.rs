@@ -191,6 +191,10 @@ impl TopicClient for CommittedReader {
         self.seen.1.len() as u64
     }
 
+    fn places_read(&self) -> Option<&BTreeSet<Place>> {
+        Some(&self.seen.1)
+    }
+
     fn has_tiny_buffer(&self) -> bool {
         self.buffer_bytes < 32 << 10
     }

@@ -9,6 +9,8 @@ mod renumbering;
 mod resending;
 mod transactor;
 
+use std::collections::BTreeSet;
+
 use tidelog_client::machine::Endpoints;
 
 pub(crate) use self::changelog::{ChangeWriter, Scanner};
@@ -23,6 +25,7 @@ pub use self::transactor::Transacting;
 pub(crate) use self::transactor::Transactor;
 use super::Client;
 use crate::check::Checker;
+use crate::check::transactions::Place;
 
 pub(crate) trait TopicClient: Client {
     /// The gateway that serves it dies, and it carries on through another.
@@ -39,6 +42,11 @@ pub(crate) trait TopicClient: Client {
     /// How many records it has read and kept.
     fn records_read(&self) -> u64 {
         0
+    }
+
+    /// Which committed records it has read, if it reads the transactions' topic.
+    fn places_read(&self) -> Option<&BTreeSet<Place>> {
+        None
     }
 
     /// Whether its buffer is so small that each few records take a round trip.
