@@ -3,6 +3,7 @@
 mod recent;
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::sync::OnceLock;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_option_use_numa_nodes};
 use mimalloc::MiMalloc;
@@ -47,7 +48,8 @@ unsafe impl GlobalAlloc for Counted {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count_allocation(-(layout.size() as isize));
         if !Class::of(layout.size(), layout.align()).is_some_and(|class| class.keep(block)) {
-            unsafe { MiMalloc.dealloc(block, rounded(layout)) }
+            unsafe { MiMalloc.dealloc(block, rounded(layout)) };
+            on_freed(layout.size());
         }
     }
 
@@ -57,7 +59,14 @@ unsafe impl GlobalAlloc for Counted {
         let class = Class::of(bytes, layout.align());
         if class == Class::of(layout.size(), layout.align()) {
             count_allocation(bytes as isize - layout.size() as isize);
-            return if class.is_some() { block } else { unsafe { MiMalloc.realloc(block, layout, bytes) } };
+            if class.is_some() {
+                return block;
+            }
+            let moved = unsafe { MiMalloc.realloc(block, layout, bytes) };
+            if moved != block {
+                on_freed(layout.size());
+            }
+            return moved;
         }
         unsafe {
             let moved = self.alloc(wanted);
@@ -68,6 +77,25 @@ unsafe impl GlobalAlloc for Counted {
             moved
         }
     }
+}
+
+/// Requests and answers of this size and more are most of what a flood frees.
+const LARGE_BYTES: usize = 512 << 10;
+/// With less headroom than this, whoever frees a large block has the allocator give back all that is free.
+static GIVES_BACK_BELOW: OnceLock<Headroom> = OnceLock::new();
+
+/// What is freed within a delay grows with the cores' number and speed, and a thread that is to end the delay may not be running.
+#[inline]
+fn on_freed(bytes: usize) {
+    if bytes >= LARGE_BYTES && GIVES_BACK_BELOW.get().is_some_and(|line| headroom() < *line) {
+        give_back();
+    }
+}
+
+#[allow(unsafe_code, reason = "the allocator's collection has no safe interface")]
+fn give_back() {
+    // SAFETY: any thread may call it at any time.
+    unsafe { mi_collect(true) };
 }
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -90,6 +118,8 @@ pub fn allow_arenas(is_allowed: bool) {
 #[allow(unsafe_code, reason = "the allocator's options have no safe interface")]
 pub fn fit_to(memory_bytes: usize) {
     allow_arenas(true);
+    GIVES_BACK_BELOW
+        .get_or_init(|| if memory_bytes < ROOMY_BYTES { Headroom::AMPLE } else { Headroom::LEAST });
     if memory_bytes < ROOMY_BYTES {
         // SAFETY: it only stores a number, which no other thread is reading.
         unsafe { mi_option_set(PURGE_DELAY_MS, 10) };
@@ -104,8 +134,7 @@ pub fn fit_to(memory_bytes: usize) {
         loop {
             std::thread::sleep(HEARTBEAT);
             while headroom() < Headroom::AMPLE {
-                // SAFETY: any thread may call it at any time.
-                unsafe { mi_collect(true) };
+                give_back();
                 std::thread::sleep(POLL);
             }
         }

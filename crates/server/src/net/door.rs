@@ -50,6 +50,8 @@ pub(super) struct Door {
     swept_at: Instant,
     /// The traffic up to the last sweep. Inboxes cannot have grown by more than has moved since.
     swept_bytes: u64,
+    /// How much clients' unfinished frames have grown since then.
+    grown_bytes: usize,
 }
 
 impl Door {
@@ -65,6 +67,7 @@ impl Door {
             strangers: VecDeque::new(),
             swept_at: start,
             swept_bytes: 0,
+            grown_bytes: 0,
         })
     }
 
@@ -110,6 +113,11 @@ impl Door {
         }
     }
 
+    /// A read has left a client's inbox with so much, where it had `before_bytes`.
+    pub fn on_inbox_changed(&mut self, before_bytes: usize, bytes: usize) {
+        self.grown_bytes = (self.grown_bytes + bytes).saturating_sub(before_bytes);
+    }
+
     pub fn show_out(&mut self, now: Instant, table: &mut Table) {
         self.expire_strangers(now, table);
         let moved_bytes = table.traffic.received_bytes + table.traffic.sent_bytes;
@@ -117,8 +125,10 @@ impl Door {
         table.backlogs.limit_bytes = client_bytes / 2;
         let may_have_grown = moved_bytes - self.swept_bytes > client_bytes as u64 / 4;
         let is_pressed = table.pressure() > Pressure::Low || headroom < Headroom::AMPLE;
-        if (may_have_grown || is_pressed) && now - self.swept_at >= RETRY {
-            (self.swept_at, self.swept_bytes) = (now, moved_bytes);
+        // A quick loop can read several times the limit between two sweeps that go by the clock.
+        let is_urgent = self.grown_bytes > client_bytes / 2;
+        if is_urgent || (may_have_grown || is_pressed) && now - self.swept_at >= RETRY {
+            (self.swept_at, self.swept_bytes, self.grown_bytes) = (now, moved_bytes, 0);
             for conn in table.backlogs.to_shed() {
                 table.turn_away(conn, &NodeFrame::Goodbye(NOT_KEEPING_UP.into()));
             }

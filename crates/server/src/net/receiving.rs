@@ -142,6 +142,9 @@ impl Sockets {
         if party == Party::Node && inbox.held_bytes() > 0 {
             service.on_bytes(now, conn);
         }
+        if party != Party::Node {
+            self.door.on_inbox_changed(held_bytes, inbox.held_bytes());
+        }
         if let Err(bad) = fed {
             self.table.turn_away(conn, &NodeFrame::Goodbye(bad.to_string()));
         } else if let Some(connection) = self.table.open.get_mut(&conn) {

@@ -79,6 +79,10 @@ fn serve(limits: Limits) -> (SocketAddr, Receiver<bool>) {
 }
 
 fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool>) {
+    serve_at(listener, limits, |now| now)
+}
+
+fn serve_at(listener: TcpListener, limits: Limits, time: fn(Now) -> Now) -> (SocketAddr, Receiver<bool>) {
     let (address, (closed, closures)) = (listener.local_addr().unwrap(), channel());
     std::thread::spawn(move || {
         let (poll, clock, mut echo) = (Poll::new().unwrap(), Clock::new(), Echo { hung_up: None, closed });
@@ -90,7 +94,7 @@ fn serve_on(listener: TcpListener, limits: Limits) -> (SocketAddr, Receiver<bool
         sockets.start_deputy(&clock).unwrap();
         loop {
             let now = sockets.wait(&clock, Instant::NEVER, None).unwrap();
-            sockets.receive(now, Default::default(), &mut echo);
+            sockets.receive(time(now), Default::default(), &mut echo);
             sockets.flush().unwrap();
         }
     });
@@ -350,6 +354,20 @@ fn clients_that_hoard_unfinished_frames_are_shed() {
         hoarders.push(stream);
     }
     assert!(goodbye(&read_frame(&mut hoarders[0])).contains("short of memory"));
+}
+
+#[test]
+fn hoarders_are_shed_however_little_time_it_takes_to_read_them() {
+    let (listener, limits) =
+        (listen(([127, 0, 0, 1], 0).into()).unwrap(), Limits { client_bytes: 2 << 20, ..ROOMY });
+    let (address, closures) =
+        serve_at(listener, limits, |now| Now { instant: Instant(0) + Duration::from_secs(3600), ..now });
+    let frame = framed(&vec![7; 1 << 20]);
+    let mut hoarders = [(); 16].map(|()| greet(address, Role::Client).0);
+    hoarders.iter_mut().for_each(|stream| _ = stream.write_all(&frame[..frame.len() - 1]));
+    for shed in 0..12 {
+        assert!(closures.recv_timeout(Duration::from_secs(20)).is_ok(), "only {shed} were shed");
+    }
 }
 
 #[test]

@@ -67,7 +67,7 @@ impl Overtaking {
     pub fn choose(
         &mut self,
         (first, fetch): (&Walk, u64),
-        cursors: &mut FastMap<u32, Cursor>,
+        cursors: &mut FastMap<u32, Box<Cursor>>,
         ends: &Ends,
         endpoints: &mut Endpoints,
     ) {
@@ -116,7 +116,7 @@ impl Overtaking {
     /// make it skip one.
     pub fn deal(
         &mut self,
-        cursors: &mut FastMap<u32, Cursor>,
+        cursors: &mut FastMap<u32, Box<Cursor>>,
         room_bytes: usize,
         ends: &Ends,
         endpoints: &mut Endpoints,

@@ -66,7 +66,8 @@ pub struct SlotReader {
     searches: Searches,
     walk: Walk,
     overtaking: Overtaking,
-    cursors: FastMap<u32, Cursor>,
+    /// They are large, and a table has up to twice the room that it uses.
+    cursors: FastMap<u32, Box<Cursor>>,
     verdicts: Verdicts,
     /// It gives the records of transactions that are open or aborted too.
     reads_uncommitted: bool,
@@ -275,7 +276,7 @@ impl SlotReader {
     pub fn held_bytes(&self) -> usize {
         self.walk.buffered_bytes()
             + self.overtaking.walk.buffered_bytes()
-            + self.cursors.values().map(Cursor::bytes).sum::<usize>()
+            + self.cursors.values().map(|it| it.bytes()).sum::<usize>()
     }
 
     /// Drops all those, and leaves the memory to others for a moment. They are read again when they are next fetched.
@@ -295,7 +296,7 @@ impl SlotReader {
 
     fn aim(&mut self, now: Instant, &Fetch { slot, offset, .. }: &Fetch) {
         let new = || Cursor::new(now, offset, Screen::new((!self.reads_uncommitted).then_some(self.slots)));
-        let cursor = self.cursors.entry(slot).or_insert_with(new);
+        let cursor = &mut **self.cursors.entry(slot).or_insert_with(|| Box::new(new()));
         cursor.fetched_at = now;
         if !cursor.advance_to(offset) {
             self.verdicts.want_nothing_of(slot);
@@ -395,7 +396,7 @@ impl SlotReader {
     }
 
     fn unread_bytes(&self) -> usize {
-        self.cursors.values().map(Cursor::unread_bytes).sum()
+        self.cursors.values().map(|it| it.unread_bytes()).sum()
     }
 
     /// Deals the walk's records out until the cursors have `max_bytes` that are unread. Returns whether it ran out first.
