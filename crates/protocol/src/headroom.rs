@@ -5,8 +5,11 @@
 
 /// A limit shrinks in so many steps, and never below one of them. What is left keeps every kind of work going.
 const STEPS: usize = 16;
-/// The program's own pages, which are 36 to 48 MiB, its stacks, the disk's buffers, and what the allocator keeps for each thread.
+/// The program's own pages, which are 36 to 50 MiB, its stacks, the disk's buffers, and what the allocator keeps for each thread.
 const OUTSIDE_THE_HEAP_BYTES: usize = 64 << 20;
+/// At the least, each port still takes a few of its largest requests, and those do not shrink with the node. One with less than
+/// this sets an eighth of the difference aside for them.
+const ROOM_FOR_LARGE_REQUESTS_FROM_BYTES: usize = 512 << 20;
 /// A node needs most of this beside its tables, with no callers at all.
 const LEAST_RESERVE_BYTES: usize = 32 << 20;
 
@@ -31,7 +34,8 @@ impl Headroom {
     /// Limits are whole until the heap has three eighths of its memory, and least at five eighths. The allocator needs
     /// what is beyond three quarters: under a flood it keeps a third more than is in use.
     pub fn of(heap_bytes: usize, memory_bytes: usize) -> Self {
-        let bytes = memory_bytes - OUTSIDE_THE_HEAP_BYTES.min(memory_bytes / 8 * 3);
+        let for_requests = ROOM_FOR_LARGE_REQUESTS_FROM_BYTES.saturating_sub(memory_bytes) / 8;
+        let bytes = memory_bytes - (OUTSIDE_THE_HEAP_BYTES + for_requests).min(memory_bytes / 8 * 3);
         if heap_bytes > bytes / 4 * 3 {
             return Self::OVERDRAWN;
         }
@@ -80,6 +84,16 @@ mod tests {
             let is_closed = |mib: &usize| Headroom::of(mib << 20, memory << 20) == Headroom::OVERDRAWN;
             let most = (0..memory).take_while(|mib| !is_closed(mib)).last().unwrap();
             assert!(most / 3 * 4 + 48 <= memory, "the heap takes {most} MiB of {memory}");
+        }
+    }
+
+    /// A flood through every port takes the heap up to 48 MiB past where limits are least.
+    #[test]
+    fn a_node_has_room_for_what_its_least_limits_still_let_in() {
+        for memory in [256, 320, 384, 512] {
+            let least =
+                (0..memory).find(|mib| Headroom::of(mib << 20, memory << 20) == Headroom::LEAST).unwrap();
+            assert!((least + 48) / 3 * 4 + 50 <= memory, "limits are least at {least} MiB of {memory}");
         }
     }
 
