@@ -108,3 +108,57 @@ No code was written for the rest:
 | A node with much less than the metadata leader | No caller causes it. Every node needs the whole map to route. |
 | Full key tables that all reshard at once | It takes an administrator, and lasts a second or two. Keys' share is already halved for that copy. A queue of reshards could bound it, and would hold up repairs behind them. |
 | Hundreds of groups of a stream that then splits | It is bounded, at 16 MB in each shard. To refuse their commits would have running groups repeat records. |
+
+## It crept up again
+
+The flood took a node of 256 MiB to 262, in a test build on an idle machine of 32 cores. Everything below was measured on four cores of a very busy machine, where no run passed 243. So the failure itself was not reproduced.
+
+A thread in the node sampled every 5 ms, and kept a sampled profile of the heap. The peak has three parts:
+
+| part | MiB of 256 | |
+|---|---|---|
+| the program's own pages | 44, or 48 to 50 | The test build maps 65 MiB. A copy of the same file had the larger figure, probably since the kernel caches it in larger pieces. |
+| the heap | 136 to 155 | Limits were least at 115. Each port still takes a few of its largest requests then, and keeps what it let in before. |
+| what the allocator has beyond the heap | 27 on average, and up to 50 | |
+
+The parts of the heap that vary most are Kafka readers' cursors (19 to 36 MiB), HTTP bodies (8 to 16), Kinesis's arrivals (7 to 20) and native inboxes (2 to 20). Thread pools were not the cause: the ports' and the workers' stop at three or four threads.
+
+**Four changes.**
+
+1. **Cursors are boxed.** One takes about 500 bytes, and a table for 2,048 slots has 4,096 places. So a slot cost twice what it was charged, and each doubling of the table left garbage. They now take 7 to 17 MiB.
+2. **Unfinished frames are swept once they have grown by half their limit,** and not only every 50 ms. A quick loop can read all 96 MB of the flood's in about that time. This was found by reading, and is shown by a test whose clock stands still.
+3. **A thread that frees 512 KiB or more has the allocator give memory back,** if a small node is short of headroom or a larger one is overdrawn. What is freed within a delay grows with the cores' speed.
+4. **A node of under 512 MiB sets an eighth of the difference aside** for the large requests that its least limits still let in. They do not shrink with the node. At 256 MiB limits are now least at 95, and callers are closed at 120, where it was 144. Nodes of 512 MiB and up, and of 170 or less, are as they were.
+
+| at 256 MiB | peaks | mean |
+|---|---|---|
+| as it was, in 15 runs | 209 to 243 | 226 |
+| 1, 2 and 3, in 7 | 203 to 235 | 215 |
+| 1, 2 and 4, in 13 | 196 to 227 | 210 |
+| all four, with the samplers and a stand-in for 4, in 8 | 189 to 225 | 201 |
+| **all four, in 8** | 203 to 222 | 212 |
+| as it was, but freed memory is always given back at once, in 3 | 196 to 212, beside 215 to 225 | |
+| the same with all four, in 2 | 185, 193 | |
+| all four, and threads keep no full pages, in 2 | 192, 192 | |
+
+Changes 1 and 2 were not measured apart. The third gained 9 MiB in one comparison side by side, and nothing that shows in the last runs, so its worth on busy cores is within the noise. It stays for quick ones.
+To give everything back at once was not kept, since it costs page faults at every load, and that was not timed. It is the next thing to try.
+At 384 MiB the peak was 300 and 318 before, and 311 and 318 after. At 512 it was 372 and 381 before, and 385 and 393 after.
+
+**Cost.** A node of 256 MiB begins to shrink its limits at a heap of 60 MiB, and not 72. Its room for keys is the same. None of this was timed.
+
+**The other tests of memory,** in one run each before these changes. None is within a tenth of its limit.
+
+| test | peak | limit |
+|---|---|---|
+| large calls that wait for a leader | 107 | 128 |
+| readers of many small archived objects | 98 | 128 |
+| streams with the most tags | 84 | 128 |
+| the reasons for denying batches | 77 | 128 |
+| subscriptions that never read | 74 | 128 |
+| a call of many small parts | 65 | 128 |
+| consumers of many slots | 154 | 256 |
+| the most offsets, in a restore | 361 | 512 |
+| Kafka requests that claim much | 310 | 512 |
+
+Tests: `hoarders_are_shed_however_little_time_it_takes_to_read_them` and `a_node_has_room_for_what_its_least_limits_still_let_in`. Each fails without its change.

@@ -87,7 +87,7 @@ mod tests {
         }
     }
 
-    /// A flood through every port takes the heap up to 48 MiB past where limits are least.
+    /// A flood through every port takes the heap about 48 MiB past where limits are least.
     #[test]
     fn a_node_has_room_for_what_its_least_limits_still_let_in() {
         for memory in [256, 320, 384, 512] {
