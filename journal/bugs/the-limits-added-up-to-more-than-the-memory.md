@@ -161,4 +161,6 @@ At 384 MiB the peak was 300 and 318 before, and 311 and 318 after. At 512 it was
 | the most offsets, in a restore | 361 | 512 |
 | Kafka requests that claim much | 310 | 512 |
 
+After them the first two had 110 and 107, the native fuzzer 367 of 512, and Kafka's long strings 121 of 192.
+
 Tests: `hoarders_are_shed_however_little_time_it_takes_to_read_them` and `a_node_has_room_for_what_its_least_limits_still_let_in`. Each fails without its change.
