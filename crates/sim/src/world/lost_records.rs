@@ -54,7 +54,10 @@ impl World {
         };
         let Some(loss) = lost.of_stream(stream) else { broken!(Saved, "the folders have no `{stream}`") };
         let (counted, mut text) = (loss.counts.records + loss.counts.in_transactions, Vec::new());
-        let Ok(incomplete) = loss.write(true, |lines| Ok::<_, Infallible>(text.extend_from_slice(lines)));
+        let Ok(incomplete) = loss.write(true, |lines| {
+            text.extend_from_slice(lines);
+            Ok::<_, Infallible>(())
+        });
         let lines = serde_json::Deserializer::from_slice(&text).into_iter::<Value>();
         let (markers, mut lines): (Vec<_>, Vec<_>) =
             lines.map(|it| it.expect("each is JSON")).partition(|it| it["outcome"].is_string());
