@@ -88,7 +88,7 @@ impl Appender {
         Self { term_start: LeaderTime { partition, term, micros: 0 }, ..Self::default() }
     }
 
-    /// Adds whatever is new in `writes` to the draft. Any refusals are returned, as they need not wait.
+    /// Adds whatever is new in `writes` to the draft. The refusals that need not wait are returned.
     pub fn add<'a>(
         &mut self,
         draft: &mut Draft<'a>,
@@ -119,6 +119,10 @@ impl Appender {
             };
             match added {
                 Ok(status) => acks.push(*conn, batch.tag, status),
+                Err(status) if is_final(&status, batch) => {
+                    self.stamper.needs_entry = true;
+                    acks.push(*conn, batch.tag, status);
+                }
                 Err(status) => refusals.push(*conn, batch.tag, status),
             }
         }
@@ -137,6 +141,7 @@ impl Appender {
     ) -> Result<AckStatus, AckStatus> {
         let batch = &encoded.decoded();
         let placement = self.judge_for_slot(draft, (encoded, batch), partition, around)?;
+        self.stamper.needs_entry |= is_final(&placement.status, encoded);
         Ok(self.append_to_slot(draft, batch, placement, partition, around))
     }
 
@@ -271,5 +276,23 @@ impl Appender {
         }
         saved.record.slot_offset = Some(slot_offset);
         draft.block.push(&saved).expect(FITS);
+    }
+}
+
+/// Whether a refusal rests on the tables, and goes on to an application or to a Kafka client. The tables of a leader that has been
+/// deposed lack what is saved, and any leader's have what may never be. So it is given only once an entry has committed.
+fn is_final(status: &AckStatus, batch: &EncodedBatch<'_>) -> bool {
+    match status {
+        AckStatus::NotInTransaction
+        | AckStatus::StaleEpoch
+        | AckStatus::Behind
+        | AckStatus::Contested
+        | AckStatus::MayBeStored
+        | AckStatus::Misnumbered { .. }
+        | AckStatus::Unclaimed
+        | AckStatus::KeysRefused(..) => true,
+        // A native producer only waits.
+        AckStatus::NoRoomForProducer => batch.numbering.is_for_a_slot(),
+        _ => false,
     }
 }

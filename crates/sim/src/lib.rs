@@ -21,7 +21,7 @@ pub mod trace;
 mod world;
 
 pub use apps::{DELIVERIES, Habits, INVOICES, KAFKA_GROUP, KafkaProtocol, Library, Program, READINGS};
-pub use clients::{Application, Conduct, Progress, Sending, Transacting};
+pub use clients::{Application, Conduct, Progress, Sending, SlotAnswers, SlotErrand, Transacting};
 pub use dice::{ms, secs};
 pub use host::Host;
 pub use net::{Catch, Closing, Conditions, Letter, Packets, Trap};

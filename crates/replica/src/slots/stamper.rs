@@ -145,6 +145,8 @@ impl Stamper {
         };
         let status = match self.claims.claim((slot, call, batch), (slots_of(spec)?, table), drafting) {
             Ok(Some(_)) if let SlotCall::Look(producer, look) = call => {
+                // A batch that is not found may be stored again elsewhere. One with an old turn is only contested.
+                self.needs_entry |= look != Look::Turn;
                 answered(Some(self.look(((slot as u16, producer, owner), look), table, drafting)?))
             }
             Ok(answer) => answered(answer),
@@ -257,9 +259,7 @@ impl Stamper {
                 marks::reached("a producer jumped over its lost batches");
                 Decision::Append
             }
-            // Its producer fails the batch for good, and the copy that is the cause may be in flight. So this waits, as an ack does.
-            Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
-            // Some producers fail this one for good too, and a leader that has been deposed lacks their latest batches.
+            // Some producers fail this one for good, and a leader that has been deposed lacks their latest batches.
             Err(hole @ AckStatus::OutOfOrder { .. }) if sequence.is_issued() => {
                 self.needs_entry = true;
                 return said(hole);

@@ -13,12 +13,12 @@ pub(crate) use self::consumer::Consumer;
 pub use self::consumer::Progress;
 pub(crate) use self::gateway::Gateway;
 pub(crate) use self::operator::Operator;
-pub(crate) use self::topic::{ChangeWriter, Scanner};
+pub(crate) use self::topic::{ChangeWriter, Scanner, ScriptedWriter};
 pub(crate) use self::topic::{
     CommittedReader, NativeProducer, RenumberingProducer, ResendingGateway, SlotConsumer, SlotProducer,
     TopicClient, Transactor,
 };
-pub use self::topic::{Conduct, Sending, Transacting};
+pub use self::topic::{Conduct, Sending, SlotAnswers, SlotErrand, Transacting};
 pub use self::worker::Application;
 pub(crate) use self::worker::Worker;
 use crate::Checked;

@@ -6,7 +6,7 @@ use tidelog_protocol::{HashFunction, PartitionId, Partitioner, Slots, Stream, St
 
 use super::World;
 use crate::check::transactions::Transactions;
-use crate::clients::{CommittedReader, Transacting, Transactor};
+use crate::clients::{CommittedReader, ScriptedWriter, SlotAnswers, SlotErrand, Transacting, Transactor};
 use crate::dice::secs;
 use crate::{Checked, Host, broken};
 
@@ -44,6 +44,14 @@ impl World {
         let mut transactor = Transactor::start(self.endpoints(None), self.transactions_topic(), conduct);
         transactor.redoes = share;
         self.add_topic_client(transactor)
+    }
+
+    /// Starts a gateway that sends these to that topic, through this node alone. No check knows of them.
+    pub fn write_to_slot(&mut self, node: usize, errands: Vec<SlotErrand>) -> SlotAnswers {
+        let writer = ScriptedWriter::start(self.endpoints(Some(node)), self.transactions_topic(), errands);
+        let answers = writer.answers.clone();
+        self.add_topic_client(writer);
+        answers
     }
 
     /// Starts a Kafka consumer and a native reader of that topic's committed records.

@@ -32,6 +32,7 @@ mod cuts;
 mod damage;
 mod damaged_alike;
 mod deletions;
+mod deposed_leaders;
 mod discontinuities;
 mod doubt;
 mod doubt_left;

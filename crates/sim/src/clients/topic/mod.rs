@@ -7,6 +7,7 @@ mod native;
 mod producer;
 mod renumbering;
 mod resending;
+mod scripted;
 mod transactor;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,8 @@ pub(crate) use self::producer::SlotProducer;
 pub use self::producer::{Conduct, Sending};
 pub(crate) use self::renumbering::RenumberingProducer;
 pub(crate) use self::resending::ResendingGateway;
+pub(crate) use self::scripted::ScriptedWriter;
+pub use self::scripted::{SlotAnswers, SlotErrand};
 pub use self::transactor::Transacting;
 pub(crate) use self::transactor::Transactor;
 use super::Client;
