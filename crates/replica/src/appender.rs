@@ -120,7 +120,7 @@ impl Appender {
             match added {
                 Ok(status) => acks.push(*conn, batch.tag, status),
                 Err(status) if is_final(&status, batch) => {
-                    self.stamper.needs_entry = true;
+                    self.stamper.needs_confirmation = true;
                     acks.push(*conn, batch.tag, status);
                 }
                 Err(status) => refusals.push(*conn, batch.tag, status),
@@ -141,7 +141,7 @@ impl Appender {
     ) -> Result<AckStatus, AckStatus> {
         let batch = &encoded.decoded();
         let placement = self.judge_for_slot(draft, (encoded, batch), partition, around)?;
-        self.stamper.needs_entry |= is_final(&placement.status, encoded);
+        self.stamper.needs_confirmation |= is_final(&placement.status, encoded);
         Ok(self.append_to_slot(draft, batch, placement, partition, around))
     }
 
@@ -280,7 +280,7 @@ impl Appender {
 }
 
 /// Whether a refusal rests on the tables, and goes on to an application or to a Kafka client. The tables of a leader that has been
-/// deposed lack what is saved, and any leader's have what may never be. So it is given only once an entry has committed.
+/// deposed lack what is saved, and any leader's have what may never be. So it waits for those entries, and for a majority to confirm the leader.
 fn is_final(status: &AckStatus, batch: &EncodedBatch<'_>) -> bool {
     match status {
         AckStatus::NotInTransaction

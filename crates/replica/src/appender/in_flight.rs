@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidelog_block::Block;
-use tidelog_consensus::Group;
+use tidelog_consensus::{Group, Round};
 use tidelog_protocol::wire::{AckStatus, Caller, WriteAcks};
 use tidelog_protocol::work::Task;
 use tidelog_protocol::{Instant, LogPosition, Timestamp, codec, marks};
@@ -18,6 +18,9 @@ const USUAL_ROWS_AHEAD: usize = 1024;
 /// The acks that wait for an entry.
 pub(super) struct InFlight {
     index: u64,
+    /// Present if it has no entry of its own, and an answer that only a confirmed leader may give. Any entry after this index
+    /// confirms it as well as the round does.
+    confirmation: Option<(Round, u64)>,
     draft: u64,
     since: Instant,
     /// The date of its records, if it has any.
@@ -34,6 +37,7 @@ pub(super) struct Finished {
     /// There is none if it holds only repeats.
     command: Option<Vec<u8>>,
     block: Option<Task<Packed>>,
+    needs_confirmation: bool,
     entry: InFlight,
 }
 
@@ -77,8 +81,8 @@ impl Appender {
         self.tails.note_voids(&slots, &mut checks, &state.slots);
         self.tail.note_lull(next_offset, &mut checks, &state.slots);
         postdates.note(&mut checks);
-        let needs_entry = std::mem::take(&mut self.stamper.needs_entry);
-        let command = (has_records || needs_entry || !advances.is_empty() || !checks.is_empty()).then(|| {
+        let needs_confirmation = std::mem::take(&mut self.stamper.needs_confirmation);
+        let command = (has_records || !advances.is_empty() || !checks.is_empty()).then(|| {
             let slots = (!slots.is_empty() || !checks.is_empty()).then_some((slots, checks));
             let mut command = Vec::with_capacity(advances.usual_bytes() + receipts.len());
             codec::encode_into(
@@ -87,9 +91,17 @@ impl Appender {
             );
             command
         });
-        let entry =
-            InFlight { index: 0, draft: self.drafts, since, saved_at, block: None, unpacked_bytes: 0, acks };
-        self.finished.push(Finished { command, block, entry });
+        let entry = InFlight {
+            index: 0,
+            confirmation: None,
+            draft: self.drafts,
+            since,
+            saved_at,
+            block: None,
+            unpacked_bytes: 0,
+            acks,
+        };
+        self.finished.push(Finished { command, block, needs_confirmation, entry });
         self.drafts += 1;
     }
 
@@ -107,9 +119,11 @@ impl Appender {
 
     /// Puts the finished drafts in the log. If one holds only repeats, its acks wait for the originals.
     pub fn propose(&mut self, group: &mut Group) {
-        for Finished { command, block, entry } in self.finished.drain(..) {
+        for Finished { command, block, needs_confirmation, entry } in self.finished.drain(..) {
             let (block, sampling) = block.map(Task::join).unzip();
             self.sampling = sampling.unwrap_or(self.sampling);
+            let confirmation = (needs_confirmation && command.is_none())
+                .then(|| (group.confirm_leadership(), group.applied().index + group.entries_in_flight()));
             let index = if let Some(command) = command {
                 group.propose(&command, block.as_ref().map_or_else(Bytes::new, |block| block.bytes().clone()))
             } else {
@@ -121,7 +135,7 @@ impl Appender {
                 "acks wait in the log's order"
             );
             let unpacked_bytes = block.as_ref().map_or(0, |block| block.unpacked_bytes());
-            self.in_flight.push_back(InFlight { index, block, unpacked_bytes, ..entry });
+            self.in_flight.push_back(InFlight { index, confirmation, block, unpacked_bytes, ..entry });
         }
     }
 
@@ -148,9 +162,19 @@ impl Appender {
     }
 
     /// Sends the acks of the entries up to `applied`.
-    pub fn acknowledge(&mut self, now: Instant, applied: u64, state: &State, effects: &mut Vec<Effect>) {
+    pub fn acknowledge(
+        &mut self,
+        now: Instant,
+        (applied, is_confirmed): (u64, impl Fn(Round) -> bool),
+        state: &State,
+        effects: &mut Vec<Effect>,
+    ) {
         assert!(self.finished.is_empty(), "what is ahead is forgotten only by the entries in flight");
-        while let Some(entry) = self.in_flight.pop_front_if(|entry| entry.index <= applied) {
+        let is_due = |entry: &mut InFlight| {
+            entry.index <= applied
+                && entry.confirmation.is_none_or(|(round, last)| applied > last || is_confirmed(round))
+        };
+        while let Some(entry) = self.in_flight.pop_front_if(is_due) {
             self.keys_ahead.on_applied(entry.draft);
             effects.extend(
                 (!self.verdicts.is_empty()).then(|| Effect::Judged(std::mem::take(&mut self.verdicts))),
@@ -187,6 +211,7 @@ fn a_large_batchs_receipts_take_no_memory_once_it_is_applied() {
     appender.receipts_ahead.extend((0..100_000).map(|it| (it, row(it))));
     appender.in_flight.push_back(InFlight {
         index: 1,
+        confirmation: None,
         draft: 0,
         since: Instant(0),
         saved_at: None,
@@ -196,6 +221,6 @@ fn a_large_batchs_receipts_take_no_memory_once_it_is_applied() {
     });
     let mut state = State::default();
     state.next_offset = 100_000;
-    appender.acknowledge(Instant(0), 1, &state, &mut Vec::new());
+    appender.acknowledge(Instant(0), (1, |_| false), &state, &mut Vec::new());
     assert!(appender.receipts_ahead.capacity() <= 2 * USUAL_ROWS_AHEAD);
 }

@@ -252,7 +252,8 @@ impl Replica {
         }
         self.follow_leadership(effects);
         if let Some(lead) = &mut self.lead {
-            lead.appender.acknowledge(around.now.instant, self.group.applied().index, &self.state, effects);
+            let progress = (self.group.applied().index, |round| self.group.is_confirmed(round));
+            lead.appender.acknowledge(around.now.instant, progress, &self.state, effects);
         }
         self.answer_confirmed(around.now, effects);
     }

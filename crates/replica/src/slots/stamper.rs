@@ -44,8 +44,8 @@ pub(crate) struct Stamper {
     pub ledgers: Ledgers,
     after_loss: AfterLoss,
     spare_rows_used: usize,
-    /// The draft has an answer that only a confirmed leader may give. So it must commit, even if it changes nothing.
-    pub needs_entry: bool,
+    /// The draft has an answer that only a confirmed leader may give.
+    pub needs_confirmation: bool,
 }
 
 /// How things stand for one entry.
@@ -146,7 +146,7 @@ impl Stamper {
         let status = match self.claims.claim((slot, call, batch), (slots_of(spec)?, table), drafting) {
             Ok(Some(_)) if let SlotCall::Look(producer, look) = call => {
                 // A batch that is not found may be stored again elsewhere. One with an old turn is only contested.
-                self.needs_entry |= look != Look::Turn;
+                self.needs_confirmation |= look != Look::Turn;
                 answered(Some(self.look(((slot as u16, producer, owner), look), table, drafting)?))
             }
             Ok(answer) => answered(answer),
@@ -261,7 +261,7 @@ impl Stamper {
             }
             // Some producers fail this one for good, and a leader that has been deposed lacks their latest batches.
             Err(hole @ AckStatus::OutOfOrder { .. }) if sequence.is_issued() => {
-                self.needs_entry = true;
+                self.needs_confirmation = true;
                 return said(hole);
             }
             decision => decision?,
