@@ -103,6 +103,9 @@ fn a_deposed_leader_refuses_no_reading_whose_predecessor_it_lacks() {
 fn a_deposed_leader_does_not_say_that_a_transaction_has_no_batch() {
     Scenario::of(3, 1).losing_records().play(|s| {
         let partition = s.transactions_topic((1, 1))[0];
+        // A slot's very first request makes an entry, whatever it is.
+        let first = reading(s, 1);
+        save(s, 0, first);
         let (old, new) = depose(s, partition);
         let producer = begin(s);
         let batch = by(s, producer, 0, true);
