@@ -56,7 +56,7 @@ fn begin_transactions(s: &mut Stage, settings: StreamSettings) -> [Host; 5] {
 fn reshard(s: &mut Stage, turn: usize) {
     let open = open(s, World::TRANSACTIONS);
     let change = match open[..] {
-        [left, right, ..] if turn % 3 == 0 => wire::Reshard::Merge(left, right),
+        [left, right, ..] if turn.is_multiple_of(3) => wire::Reshard::Merge(left, right),
         [only] => wire::Reshard::Split(only, None),
         _ => wire::Reshard::Roll(open[turn % open.len()]),
     };
