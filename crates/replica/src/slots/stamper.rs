@@ -259,7 +259,9 @@ impl Stamper {
                 marks::reached("a producer jumped over its lost batches");
                 Decision::Append
             }
-            // Some producers fail this one for good, and a leader that has been deposed lacks their latest batches.
+            // Its producer fails the batch for good, and the copy that is the cause may be in flight. So this waits, as an ack does.
+            Err(AckStatus::MayBeStored) => return said(AckStatus::MayBeStored),
+            // Some producers fail this one for good too, and a leader that has been deposed lacks their latest batches.
             Err(hole @ AckStatus::OutOfOrder { .. }) if sequence.is_issued() => {
                 self.needs_confirmation = true;
                 return said(hole);
