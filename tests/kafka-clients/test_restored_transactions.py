@@ -81,6 +81,10 @@ def test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut(tmp_path
             return [[value for _, value in natively(nodes, topic)] for topic in (pay, early, hung)]
 
         wait_for(lambda: values() == [["done", "first", "second", "third"], ["written"], []], values)
+        # The restore hides what they had written before the cut, and still has it.
+        hidden = site.client("confluent", "read", pay, {"isolation.level": "read_uncommitted"})
+        restored, replayed = ["done", "first", "undone", "second"], ["first", "second", "third"]
+        assert [it.value for it in read(hidden, 7)] == restored + replayed
 
 
 def test_no_transaction_is_taken_for_plain_records_once_it_is_compacted(tmp_path: Path) -> None:
