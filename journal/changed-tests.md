@@ -1097,4 +1097,12 @@ On real processes, `after_a_loss.rs` checks only its first refusal. **None was f
 ## Hidden records come back
 
 `test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut` asserted that a replay leaves out what a transaction had written before the cut. [Those records are now printed](bugs/salvage-after-from-first-principles.md), so it demands them, once and in order, and no longer looks for them with `read_uncommitted`.
-`a_lost_commit_is_counted_though_its_records_are_not_lost` went with the function that it tested. The same test of real processes has that case, as its topic `early`. Neither change has had a second reader.
+`a_lost_commit_is_counted_though_its_records_are_not_lost` went with the function that it tested. The same test of real processes has that case, as its topic `early`.
+
+A second reader, who wrote none of them, read the three tests before and after. Nothing was run. The verdicts are model-labelled.
+
+| test | verdict |
+|---|---|
+| `test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut` | **Stricter on the replay, weaker in one check, and that is restored.** Its new counts are right: `first` and `second` are added to `pay`, `undone too` is left out, and `written` is added to `early`. But no other test was found that reads a restore's hidden records with `read_uncommitted`, which the manual still advises. `produce` no longer meets an abort's marker here, and the tests of `ingest` have that |
+| `a_lost_commit_is_counted_though_its_records_are_not_lost` | Rightly removed. `early` has a commit whose records are all restored, and `pay` an abort that is not counted. A commit that the restore knew of is now meant to count for nothing, as in `no_record_is_printed_whose_commit_the_restore_knew_of` |
+| `test_the_old_folders_count_an_untold_commit_whose_records_were_archived` | Stricter. It was expected to fail, and asked for any commit. On the same staging it now demands exactly three, and their records once and in order |
