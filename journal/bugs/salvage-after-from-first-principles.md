@@ -46,7 +46,7 @@ The stream is now read twice to be printed, once for the outcomes. It was before
 ## What is left
 
 - A coordinator forgets a commit after 16,384 aborts. If the restored one's list is at least half that long and begins after the transaction, nothing says whether it was delivered. Its partition is named, and its restored records are not printed.
-- After `--accept-gaps`, a record before a gap may have its marker in the gap. The restored cluster then goes by the slot's list of aborts, and this command takes the record for delivered. That has no test.
+- After `--accept-gaps`, a record before a gap may have its marker in the gap. The restored cluster then goes by the slot's list of aborts, which this command does not follow. It took the record for delivered, and now names the gap's partition in any topic that has had transactions, whether or not a record is hidden. `a_gap_that_may_have_had_markers_is_named` shows the naming, and stages no hidden record.
 - A tombstone that the old cluster has both written and dropped since the cut is in no folder. That takes a store that lags by `delete.retention.ms`.
 - A partition that the restored cluster's retention has deleted counts as having lost nothing.
 - An object is looked for by its size. Damage inside one is left to [the restore's own check](../../docs/object-store.md#restoring), which is why the folders must be kept until that has ended.

@@ -150,6 +150,9 @@ impl LostRecords {
             let slots = stream.hash.slots().filter(|_| old.knows_of_transactions(Some(stream.id)));
             let mut it = OldStream { parts, slots, in_doubt, ..OldStream::default() };
             if let Some(slots) = slots {
+                // The tables after a gap call a transaction decided, though readers may never learn how.
+                let gaps = it.parts.iter().filter(|part| part.is_a_gap(&successor));
+                it.in_doubt.extend(gaps.map(|part| part.partition.id));
                 for last in successor.last_partitions(bucket, (stream.id, slots)).await? {
                     it.note_undecided(last, &committed);
                 }
@@ -338,13 +341,21 @@ impl Part {
         self.partition.ending.map_or(Offset::MAX, |it| it.offset)
     }
 
-    /// Whether it may have offsets that the restored cluster lacks. The first such one is its start, or the end of some that it has.
+    /// The first offset that it may have and the restored cluster lacks. That is its start, or the end of some that are restored.
+    fn first_lacking(&self) -> Option<Offset> {
+        let edges = self.restored.iter().map(|it| it.end).chain([self.partition.start]);
+        let own = edges.filter(|at| (self.partition.start..self.end()).contains(at));
+        own.filter(|at| !self.restored.iter().any(|it| it.contains(at))).min()
+    }
+
     fn may_be_cut_short(&self) -> bool {
-        let mut edges = self.restored.iter().map(|it| it.end).chain([self.partition.start]);
-        edges.any(|at| {
-            (self.partition.start..self.end()).contains(&at)
-                && !self.restored.iter().any(|it| it.contains(&at))
-        })
+        self.first_lacking().is_some()
+    }
+
+    /// Whether the restored cluster lacks some of it, and has kept what followed.
+    fn is_a_gap(&self, successor: &Successor<'_>) -> bool {
+        self.partition.ending.is_some()
+            && self.first_lacking().is_some_and(|at| successor.goes_on_beyond(&self.partition, at))
     }
 
     fn may_have(&self, stream: &OldStream, slot: u32, undecided: &Undecided) -> bool {

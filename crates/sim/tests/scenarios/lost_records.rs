@@ -307,3 +307,39 @@ fn a_partition_whose_object_the_restored_store_lacks_is_named() {
         expect_named(s, &without_it, &[P1]);
     });
 }
+
+/// After an outage a sealed partition's log is left to its upload, so the store has nothing of it without that object.
+#[test]
+fn a_gap_that_may_have_had_markers_is_named() {
+    shipping(3, 1).losing_records().reaches("a restore left a gap").play(|s| {
+        s.create_transactions_topic((1, 1), StreamSettings::default()).unwrap();
+        let job = s.add_transactor(JOB);
+        let commit_some = |s: &mut Stage| {
+            let before = s.transactions_committed();
+            s.until("some have committed", |it| it.transactions_committed() > before + 2);
+            open(s, World::TRANSACTIONS)[0]
+        };
+        let first = commit_some(s);
+        roll_all(s, World::TRANSACTIONS);
+        s.until("it is archived", |it| it.map().is_archived(first));
+        s.set_store(Service::DOWN);
+        let gap = commit_some(s);
+        roll_all(s, World::TRANSACTIONS);
+        let last = commit_some(s);
+        s.pause(job);
+        s.wait(secs(70));
+        s.set_store(Service::GOOD);
+        let has_it = |it: &World| it.newest_catalogue().unwrap().map().unwrap().object(gap).is_some();
+        let is_uploaded = s.comes_true(secs(70), has_it);
+        s.expect(Promise::Recovery, is_uploaded, "no cut names its object");
+        let (folders, cut) = (lose_the_region(s), s.newest_catalogue().unwrap());
+        s.assume(last != gap && !cut.map().unwrap().is_archived(gap));
+        s.assume(cut.manifest.end(gap).is_none() && cut.manifest.end(last).is_some());
+        s.allow_damage();
+        let name = s.object_of(gap).unwrap();
+        s.replace_object(&name, None);
+        s.restore_beside_with(3, World::accept_gaps);
+        let printed = printed(s, &folders, World::TRANSACTIONS);
+        expect_named(s, &printed, &[gap]);
+    });
+}

@@ -82,6 +82,12 @@ impl<'a> Successor<'a> {
         ranges
     }
 
+    /// Whether it has kept a descendant of one of the old map's partitions that begins beyond `offset`.
+    pub fn goes_on_beyond(&self, it: &Partition, offset: Offset) -> bool {
+        let mut later = self.over(it.id, it.stream, it.range);
+        later.any(|it| it.start > offset && self.sealed[&it.id].object.is_some())
+    }
+
     /// The last partition of each page of the old map whose records the restored cluster does not all have.
     pub fn short_pages(&self, stream: StreamId) -> Vec<PartitionId> {
         let is_short = |(range, end): (HashRange, &Offset)| {
