@@ -87,7 +87,9 @@ def test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut(tmp_path
         assert [it.value for it in read(hidden, 7)] == restored + replayed
 
 
-def test_no_transaction_is_taken_for_plain_records_once_it_is_compacted(tmp_path: Path) -> None:
+def test_no_transaction_is_taken_for_plain_records_once_it_is_compacted(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
     store = f"file://{tmp_path}/copy"
     with cluster(tmp_path / "old", "--object-store", f"file://{tmp_path}/store") as site:
         topic = site.create("totals", 1)
@@ -105,9 +107,15 @@ def test_no_transaction_is_taken_for_plain_records_once_it_is_compacted(tmp_path
             folders = [shutil.copytree(it["dir"], tmp_path / str(n)) for n, it in enumerate(site.nodes.nodes)]
     with cluster(tmp_path / "new", "--restore", store) as site:
         salvage = ["salvage", *folders, "--after", store, "--stream", topic, "--transactions"]
-        assert '"value":"2"' in site.nodes.tidelog(*salvage, "print")
-        with pytest.raises(subprocess.CalledProcessError):
+        # "1" is lost too, and compaction has dropped it.
+        with pytest.raises(subprocess.CalledProcessError) as printed:
+            site.nodes.tidelog(*salvage, "print")
+        assert '"value":"2"' in printed.value.stdout
+        assert "may have lost more" in capfd.readouterr().err
+        with pytest.raises(subprocess.CalledProcessError) as skipped:
             site.nodes.tidelog(*salvage, "skip")
+        assert not skipped.value.stdout
+        assert "nothing shows which were of transactions" in capfd.readouterr().err
 
 
 def test_streams_counts_each_reading_once_though_its_region_is_lost(tmp_path: Path) -> None:

@@ -84,6 +84,8 @@ struct Scan {
     /// The first slot offset that it has in each slot.
     starts: BTreeMap<u32, u64>,
     reached: Offset,
+    /// The first offset that the restored cluster lacks, and at which it has no record either.
+    missing: Option<Offset>,
     is_complete: bool,
 }
 
@@ -184,10 +186,13 @@ impl LostRecords {
                 continue;
             }
             let (holder, scan) = self.scan(stream, part).unzip();
-            let Scan { lost, markers, beginnings, starts, is_complete, .. } = scan.unwrap_or_default();
+            let Scan { lost, markers, beginnings, starts, missing, is_complete, .. } =
+                scan.unwrap_or_default();
             outcomes.extend(markers);
             sought.retain(|((_, id), _)| outcomes.get(id) != Some(&Outcome::Aborted));
-            let mut is_in_doubt = !is_complete && part.may_be_cut_short();
+            // What compaction has dropped may have been a tombstone, whose key the restored cluster still has.
+            let has_holes = part.partition.ending.is_some() && missing.is_some();
+            let mut is_in_doubt = has_holes || !is_complete && part.may_be_cut_short();
             sought.retain(|entry @ (in_slot, it)| {
                 // Compaction goes in order. So if the first record still names its transaction, all of them do.
                 let is_over = !is_complete || starts.get(&in_slot.0).is_some_and(|start| *start <= it.first);
@@ -244,7 +249,7 @@ impl LostRecords {
         let best = ranked.iter().map(|(rank, _)| *rank).max()?;
         let mut longest: Option<(Holder, Scan)> = None;
         for (_, holder @ (store, last)) in ranked.into_iter().filter(|(rank, _)| *rank == best) {
-            let (mut scan, mut is_intact) = (Scan::default(), true);
+            let (mut scan, mut is_intact) = (Scan { missing: part.first_lacking(), ..Scan::default() }, true);
             for batch in part.batches(&self.stores[store], last) {
                 is_intact = batch.is_some_and(|it| part.visit(&it, |saved| scan.add(saved, (stream, part))));
                 if !is_intact {
@@ -341,11 +346,16 @@ impl Part {
         self.partition.ending.map_or(Offset::MAX, |it| it.offset)
     }
 
-    /// The first offset that it may have and the restored cluster lacks. That is its start, or the end of some that are restored.
+    /// The first offset from `at` on that it may have and the restored cluster lacks.
+    fn next_lacking(&self, mut at: Offset) -> Option<Offset> {
+        while let Some(restored) = self.restored.iter().find(|it| it.contains(&at)) {
+            at = restored.end;
+        }
+        (at < self.end()).then_some(at)
+    }
+
     fn first_lacking(&self) -> Option<Offset> {
-        let edges = self.restored.iter().map(|it| it.end).chain([self.partition.start]);
-        let own = edges.filter(|at| (self.partition.start..self.end()).contains(at));
-        own.filter(|at| !self.restored.iter().any(|it| it.contains(at))).min()
+        self.next_lacking(self.partition.start)
     }
 
     fn may_be_cut_short(&self) -> bool {
@@ -388,6 +398,9 @@ impl Scan {
     fn add(&mut self, saved: &SavedRecord<'_>, (stream, part): (&OldStream, &Part)) {
         let record = &saved.record;
         self.reached = saved.offset + 1;
+        if self.missing == Some(saved.offset) && !record.is_placeholder() {
+            self.missing = part.next_lacking(self.reached);
+        }
         self.markers.extend(record.transaction.and_then(|it| Some((it.id(), it.outcome()?))));
         if stream.has_lost(part, saved) {
             *self.lost.entry(record.transaction.map(|it| it.id())).or_default() += 1;

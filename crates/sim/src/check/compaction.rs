@@ -20,6 +20,8 @@ pub(crate) struct Sent {
     pub topic: Stream,
     pub slots: Vec<Slot>,
     pub is_paused: bool,
+    /// A key that a script wants changed, and whether by a tombstone.
+    pub asked: Option<(u32, bool)>,
     /// Offsets may jump and batches fail, so each record has its number for a timestamp.
     pub outlasts_losses: bool,
     /// The least that its retention has ever been asked to keep.
@@ -91,6 +93,7 @@ impl Changelog {
             topic: topic.clone(),
             slots,
             is_paused,
+            asked: None,
             outlasts_losses,
             retention: topic.settings.retention,
             old_clusters_stall_at: None,
@@ -131,6 +134,11 @@ impl Changelog {
     /// Has its writer begin nothing more, or go on.
     pub fn set_paused(&self, is_paused: bool) {
         self.0.borrow_mut().is_paused = is_paused;
+    }
+
+    /// Has its writer, which must be paused and have all its answers, change one key of the first slot.
+    pub fn ask_for(&self, key: u32, is_tombstone: bool) {
+        self.0.borrow_mut().asked = Some((key, is_tombstone));
     }
 
     /// How many records have been sent.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidelog_control::Standing;
 use tidelog_protocol::wire::{self, AdminChange};
-use tidelog_protocol::{Compaction, PartitionId, StreamSettings};
+use tidelog_protocol::{Compaction, KeyHash, PartitionId, StreamSettings};
 use tidelog_sim::{Printed, Service, Transacting};
 use tidelog_storage::{Disk, FileName, MemoryDisk};
 
@@ -149,6 +149,12 @@ fn write_and_roll(s: &mut Stage, topic: &Topic, millis: u64) {
     roll_all(s, TOPIC);
 }
 
+fn change(s: &mut Stage, topic: &Topic, key: u32, is_tombstone: bool) {
+    let before = topic.log.sent();
+    topic.log.ask_for(key, is_tombstone);
+    s.until("it is saved", |_| topic.log.sent() > before && topic.log.is_saved());
+}
+
 fn absorb(s: &mut Stage, topic: &Topic, absorbed: PartitionId) {
     s.wait(secs(5));
     topic.configure(s, |it| it.added.compaction.is_on = true);
@@ -173,7 +179,7 @@ fn only_what_is_lost_is_printed_whichever_cluster_has_absorbed_partitions() {
             write_and_roll(s, &topic, 1000);
             s.wait(secs(3));
             let (store, restored) = (s.copy_store(), BTreeSet::from_iter(topic.log.live_values()));
-            let third = topic.open(s)[0];
+            let (third, sent) = (topic.open(s)[0], topic.log.sent());
             write_and_roll(s, &topic, 100);
             let live = BTreeSet::from_iter(topic.log.live_values());
             s.assume(!live.is_disjoint(&restored) && !live.is_subset(&restored));
@@ -186,10 +192,55 @@ fn only_what_is_lost_is_printed_whichever_cluster_has_absorbed_partitions() {
                 absorb(s, &topic, second);
             }
             let printed = printed(s, &folders, TOPIC);
-            expect_named(s, &printed, &[]);
+            let has_all = printed.values().len() == topic.log.sent() - sent;
+            s.expect(Promise::Saved, has_all || in_old, "a record that the folders have is left out");
+            let names_none = printed.incomplete.is_empty();
+            s.expect(
+                Promise::Saved,
+                names_none == has_all,
+                format_args!("it names {:?}", printed.incomplete),
+            );
             let values = BTreeSet::from_iter(printed.values());
             s.expect(Promise::Order, values.is_disjoint(&restored), "a restored record is printed");
             s.expect(Promise::Saved, (&live - &restored).is_subset(&values), "a lost record is left out");
+        });
+    }
+}
+
+/// A roll's child is absorbed. A split's is not, and keeps a placeholder at the tombstone's offset.
+#[test]
+fn a_partition_is_named_if_compaction_has_dropped_a_lost_tombstone() {
+    for (is_deleted, is_split) in [(true, false), (true, true), (false, false), (false, true)] {
+        let name = format!("deleted: {is_deleted}, split: {is_split}");
+        let scenario = cluster(3).with_store().losing_records().variant(name);
+        scenario.reaches("a round of compaction was committed").play(|s| {
+            let topic = start_topic(s);
+            topic.log.set_paused(true);
+            s.until("all is saved", |_| topic.log.is_saved());
+            let of_the_keys = |s: &Stage| s.map().open_at(topic.id, KeyHash(0)).unwrap().id;
+            let first = of_the_keys(s);
+            (0..2).for_each(|key| change(s, &topic, key, false));
+            let reshard =
+                if is_split { wire::Reshard::Split(first, None) } else { wire::Reshard::Roll(first) };
+            s.administer(AdminChange::Reshard(TOPIC.into(), reshard));
+            s.wait(secs(3));
+            let (store, second) = (s.copy_store(), of_the_keys(s));
+            change(s, &topic, 0, is_deleted);
+            roll_all(s, TOPIC);
+            s.wait(secs(5));
+            topic.configure(s, |it| it.added.compaction = EAGER);
+            s.wait(secs(15));
+            let folders = lose_the_region(s);
+            s.restore_beside_with(3, |new| new.restore_from(&store));
+            let printed = printed(s, &folders, TOPIC);
+            let is_printed = printed.values().len() == 1;
+            s.expect(
+                Promise::Saved,
+                is_printed != is_deleted,
+                "the value is not printed, or the tombstone is",
+            );
+            let named = is_deleted.then_some(if is_split { second } else { first });
+            expect_named(s, &printed, named.as_slice());
         });
     }
 }
@@ -204,7 +255,9 @@ fn a_file_from_before_it_absorbed_others_does_not_stand_for_them() {
         let (store, second) = (s.copy_store(), topic.open(s)[0]);
         let file = FileName::Sealed(first);
         let earlier = Vec::from_iter(s.nodes().map(|it| s.back_up(it).read(file, 0, usize::MAX).unwrap()));
-        write_and_roll(s, &topic, 500);
+        // None supersedes another, so the later file has them all.
+        (0..5).for_each(|key| change(s, &topic, key, false));
+        roll_all(s, TOPIC);
         absorb(s, &topic, second);
         let folders = lose_the_region(s);
         s.restore_beside_with(3, |new| new.restore_from(&store));

@@ -84,7 +84,8 @@ fn print_lost(lost: &LostRecords, stream: &str, transactions: Option<Transaction
     ensure!(
         incomplete.is_empty(),
         "all that these folders show to be lost is printed, but these partitions may have lost more, so add other folders, or \
-         `tidelog dump` their files or objects and compare those with the restored cluster: {}",
+         `tidelog dump` their files or objects and compare those with the restored cluster. What compaction has dropped is in \
+         none of them, so compare a compacted topic's keys with their source: {}",
         output::list(incomplete)
     );
     Ok(())

@@ -41,6 +41,11 @@ impl ChangeWriter {
     /// A slot has one batch under way at a time, so each record's offset is known before it is saved.
     fn add_batch(&mut self, moment: Moment) {
         let mut sent = self.log.0.borrow_mut();
+        if let Some((key, is_tombstone)) = sent.asked.take() {
+            sent.slots[0].push(key, is_tombstone, moment.real);
+            drop(sent);
+            return self.send(moment.local.instant, 0);
+        }
         let (number, is_paused) = (self.random.random_range(0..sent.slots.len()), sent.is_paused);
         let slot = &mut sent.slots[number];
         if is_paused || slot.saved < slot.changes.len() {
