@@ -366,16 +366,13 @@ fn a_partition_whose_object_the_restored_store_lacks_is_named() {
 fn a_gap_that_may_have_had_markers_is_named() {
     shipping(3, 1).losing_records().reaches("a restore left a gap").play(|s| {
         s.create_transactions_topic((1, 1), StreamSettings::default()).unwrap();
+        s.set_store(Service::DOWN);
         let job = s.add_transactor(JOB);
         let commit_some = |s: &mut Stage| {
             let before = s.transactions_committed();
             s.until("some have committed", |it| it.transactions_committed() > before + 2);
             open(s, World::TRANSACTIONS)[0]
         };
-        let first = commit_some(s);
-        roll_all(s, World::TRANSACTIONS);
-        s.until("it is archived", |it| it.map().is_archived(first));
-        s.set_store(Service::DOWN);
         let gap = commit_some(s);
         roll_all(s, World::TRANSACTIONS);
         let last = commit_some(s);
@@ -386,8 +383,9 @@ fn a_gap_that_may_have_had_markers_is_named() {
         let is_uploaded = s.comes_true(secs(70), has_it);
         s.expect(Promise::Recovery, is_uploaded, "no cut names its object");
         let (folders, cut) = (lose_the_region(s), s.newest_catalogue().unwrap());
-        s.assume(last != gap && !cut.map().unwrap().is_archived(gap));
-        s.assume(cut.manifest.end(gap).is_none() && cut.manifest.end(last).is_some());
+        let has_log = |id| cut.manifest.end(id).is_some();
+        let found = (cut.map().unwrap().is_archived(gap), has_log(gap), has_log(last));
+        s.expect(Promise::Scenario, found == (false, false, true), format_args!("the cut has {found:?}"));
         s.allow_damage();
         let name = s.object_of(gap).unwrap();
         s.replace_object(&name, None);
