@@ -1106,3 +1106,13 @@ A second reader, who wrote none of them, read the three tests before and after. 
 | `test_the_old_folders_tell_of_transactions_that_were_open_at_the_cut` | **Stricter on the replay, weaker in one check, and that is restored.** Its new counts are right: `first` and `second` are added to `pay`, `undone too` is left out, and `written` is added to `early`. But no other test was found that reads a restore's hidden records with `read_uncommitted`, which the manual still advises. `produce` no longer meets an abort's marker here, and the tests of `ingest` have that |
 | `a_lost_commit_is_counted_though_its_records_are_not_lost` | Rightly removed. `early` has a commit whose records are all restored, and `pay` an abort that is not counted. A commit that the restore knew of is now meant to count for nothing, as in `no_record_is_printed_whose_commit_the_restore_knew_of` |
 | `test_the_old_folders_count_an_untold_commit_whose_records_were_archived` | Stricter. It was expected to fail, and asked for any commit. On the same staging it now demands exactly three, and their records once and in order |
+
+## A hole names its partition
+
+Three tests had compaction drop lost records, and expected no partition to be named. [That was the bug](bugs/salvage-after-from-first-principles.md#what-compaction-has-dropped). These changes have had no second reader.
+
+| test | change |
+|---|---|
+| `only_what_is_lost_is_printed_whichever_cluster_has_absorbed_partitions` | It demands that some partition is named exactly if fewer records are printed than were lost, and that all are printed unless the old cluster has compacted |
+| `a_file_from_before_it_absorbed_others_does_not_stand_for_them` | Its lost records are now five of different keys, so that none is dropped. Its checks are the same |
+| `test_no_transaction_is_taken_for_plain_records_once_it_is_compacted` | `print` must print the same record, and then fail. Since both commands now fail, it checks each one's reason |

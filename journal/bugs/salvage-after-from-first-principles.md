@@ -43,11 +43,25 @@ The tables of each slot's last restored partition name the transactions that hav
 
 The stream is now read twice to be printed, once for the outcomes. It was before too, unless `--transactions print` was given.
 
+## What compaction has dropped
+
+The table missed one case: a record that the restore lacks, and that the old cluster's compaction has dropped since. Any intact file that reached its seal counted as complete.
+We knew that a tombstone could go that way, and listed it as a limit, though the manual promised that such a partition is named. A tester then showed it on real processes, 3 times of 3, with a `delete.retention.ms` of 3 s: nothing was named, the command exited with 0, and the deleted key had its old value after the replay. With the default, 9 of 19 acknowledged records were neither restored nor printed, all of them superseded.
+
+| option | |
+|---|---|
+| Name each compacted partition of which the restore lacks anything | It also names those whose lost records are all there |
+| Name it only if a tombstone can have had its time | Most topics would never be named. But the map keeps neither earlier settings nor what a round has dropped, so that is a guess |
+| **Name it unless it has a record at each offset that the restore lacks** | Chosen. A log's offsets have no holes, so the file itself proves it. A placeholder does not count, since it stands where a record was dropped |
+
+So a partition is also named if only superseded or aborted records, or markers, have gone. A hole does not say what it was.
+`a_partition_is_named_if_compaction_has_dropped_a_lost_tombstone` fails without the rule, and also if a placeholder counts. The tester's script now has two partitions named, and exit code 1. The key still comes back, since no folder has its tombstone.
+
 ## What is left
 
 - A coordinator forgets a commit after 16,384 aborts. If the restored one's list is at least half that long and begins after the transaction, nothing says whether it was delivered. Its partition is named, and its restored records are not printed.
 - After `--accept-gaps`, a record before a gap may have its marker in the gap. The restored cluster then goes by the slot's list of aborts, which this command does not follow. It took the record for delivered, and now names the gap's partition in any topic that has had transactions, whether or not a record is hidden. `a_gap_that_may_have_had_markers_is_named` shows the naming, and stages no hidden record.
-- A tombstone that the old cluster has both written and dropped since the cut is in no folder. That takes a store that lags by `delete.retention.ms`.
+- A record that the old cluster has both written and dropped since the cut is in no folder. Its partition is named, but not its key.
 - A partition that the restored cluster's retention has deleted counts as having lost nothing.
 - An object is looked for by its size. Damage inside one is left to [the restore's own check](../../docs/object-store.md#restoring), which is why the folders must be kept until that has ended.
 
