@@ -57,12 +57,20 @@ We knew that a tombstone could go that way, and listed it as a limit, though the
 So a partition is also named if only superseded or aborted records, or markers, have gone. A hole does not say what it was.
 `a_partition_is_named_if_compaction_has_dropped_a_lost_tombstone` fails without the rule, and also if a placeholder counts. The tester's script now has two partitions named, and exit code 1. The key still comes back, since no folder has its tombstone.
 
+## What retention has deleted
+
+We had decided that a partition which the restored cluster has since deleted has lost nothing, since its records would have expired anyway. That was wrong: billing reads records long before they expire, and never got these.
+A tester showed a count fall from 10 to 5 with no partition named, under `--retention` and under `retention.bytes`. The partition's end goes with it, so nothing says which of its records were restored.
+
+It is now named, unless the restored cluster still has later records of its hashes from before the restore, which show that it was whole. Once all of those have expired, whole partitions are named too.
+A stream that was deleted still counts as having lost nothing. Test: `a_partition_is_named_once_the_restored_clusters_retention_has_deleted_its_end`.
+
 ## What is left
 
 - A coordinator forgets a commit after 16,384 aborts. If the restored one's list is at least half that long and begins after the transaction, nothing says whether it was delivered. Its partition is named, and its restored records are not printed.
 - After `--accept-gaps`, a record before a gap may have its marker in the gap. The restored cluster then goes by the slot's list of aborts, which this command does not follow. It took the record for delivered, and now names the gap's partition in any topic that has had transactions, whether or not a record is hidden. `a_gap_that_may_have_had_markers_is_named` shows the naming, and stages no hidden record.
 - A record that the old cluster has both written and dropped since the cut is in no folder. Its partition is named, but not its key.
-- A partition that the restored cluster's retention has deleted counts as having lost nothing.
+- A partition that the restored cluster's retention has deleted is named, and its lost records are not printed. To print them, the map would have to keep each restore's ends for good.
 - An object is looked for by its size. Damage inside one is left to [the restore's own check](../../docs/object-store.md#restoring), which is why the folders must be kept until that has ended.
 
 ## Tests

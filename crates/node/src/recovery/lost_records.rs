@@ -148,7 +148,10 @@ impl LostRecords {
         for stream in old.streams() {
             let parts = parts(stream, (old, &successor), &mut stores);
             let unreadable = parts.iter().map(|it| it.partition.id).filter(|id| without_objects.contains(id));
-            let in_doubt = unreadable.chain(successor.short_pages(stream.id)).collect();
+            let forgotten = parts.iter().map(|it| &it.partition).filter(|it| successor.has_forgotten(it));
+            let forgotten = Vec::from_iter(forgotten.map(|it| it.id));
+            let has_forgotten = !forgotten.is_empty();
+            let in_doubt = unreadable.chain(successor.short_pages(stream.id)).chain(forgotten).collect();
             let slots = stream.hash.slots().filter(|_| old.knows_of_transactions(Some(stream.id)));
             let mut it = OldStream { parts, slots, in_doubt, ..OldStream::default() };
             if let Some(slots) = slots {
@@ -160,7 +163,7 @@ impl LostRecords {
                 }
             }
             // One that the restored cluster has deleted has lost nothing, even in its open partitions.
-            if it.parts.iter().any(Part::may_be_cut_short) {
+            if has_forgotten || it.parts.iter().any(Part::may_be_cut_short) {
                 streams.insert(stream.name.clone(), it);
             }
         }

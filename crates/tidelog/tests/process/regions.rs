@@ -129,6 +129,22 @@ fn a_lost_region_returns_with_what_the_cut_lacked() {
 }
 
 #[test]
+fn a_partition_is_named_once_the_restored_clusters_retention_has_deleted_its_end() {
+    let (mut old, store, new) = two_regions();
+    lose_region(&mut old, &store, |old| old.save_numbers(10..15));
+    Steps::of("The region is lost", &store, &old, &new).next();
+    let steps = Steps::of("The region returns", &store, &old, &new);
+    let count = || steps.run("tidelog salvage $DIRS --after $STORE");
+    let at_first = count();
+    assert_eq!(lost_in_s(&at_first), ["5", "0", "0", "-"]);
+
+    new.tidelog("stream configure s --retention 1s").succeeds();
+    let later = eventually("the catalogue no longer has it", || Some(count()).filter(|it| *it != at_first));
+    assert!(later.lines().any(|it| it.starts_with("s ")), "it says that nothing is lost: {later}");
+    assert_ne!(lost_in_s(&later)[3], "-");
+}
+
+#[test]
 fn a_rescue_delivers_no_reading_that_was_only_kept() {
     let (mut old, store, new) = two_regions();
     lose_region(&mut old, &store, |old| {

@@ -82,6 +82,15 @@ impl<'a> Successor<'a> {
         ranges
     }
 
+    /// Whether its retention has deleted one of the old map's partitions, and all that could show how much of it was restored.
+    pub fn has_forgotten(&self, it: &Partition) -> bool {
+        let was_restored = it.id <= self.last && !self.undone.contains(&it.id);
+        let is_gone = self.map.stream(it.stream).is_some() && !self.sealed.contains_key(&it.id);
+        let has_records = it.ending.is_none_or(|ending| ending.offset > it.start);
+        let mut kept = self.over(PartitionId(0), it.stream, it.range).map(offsets);
+        was_restored && is_gone && has_records && !kept.any(|kept| !kept.is_empty() && kept.end > it.start)
+    }
+
     /// Whether it has kept a descendant of one of the old map's partitions that begins beyond `offset`.
     pub fn goes_on_beyond(&self, it: &Partition, offset: Offset) -> bool {
         let mut later = self.over(it.id, it.stream, it.range);
