@@ -10,7 +10,7 @@ const OVERTAKEN: &str = "light caller went ahead of a busy disk's queue";
 /// Disks are narrow, or their syncs are slow.
 fn on_busy_disks(scenario: impl Fn() -> Scenario, script: impl Fn(&mut Stage)) {
     for (bytes_per_ms, sync) in [(1000, ms(1)), (4000, ms(200))] {
-        scenario().variant(format!("syncs of {sync:?}")).reaches(OVERTAKEN).play(|s| {
+        scenario().variant(format!("syncs of {sync:?}")).play(|s| {
             s.nodes().for_each(|node| s.throttle_disk(node, bytes_per_ms));
             s.slow_all_disks(sync);
             script(s);
@@ -38,7 +38,7 @@ fn disturb(s: &mut Stage, callers: &[Host], mut go_on: impl FnMut(&mut Stage)) {
 #[test]
 fn producers_that_are_light_and_heavy_by_turns_keep_their_order() {
     on_busy_disks(
-        || at_full_size(4, 2),
+        || at_full_size(4, 2).reaches(OVERTAKEN),
         |s| {
             let before = s.clients().count();
             let producers: Vec<_> = (0..6).map(|n| s.write_through(n % 2)).collect();
@@ -65,7 +65,7 @@ fn producers_that_are_light_and_heavy_by_turns_keep_their_order() {
 #[test]
 fn kafkas_producers_keep_their_order_with_an_id_and_without() {
     on_busy_disks(
-        || at_full_size(4, 2).with_slots(4),
+        || at_full_size(4, 2).with_slots(4).reaches_by_chance(OVERTAKEN),
         |s| {
             let mut callers = Vec::new();
             for (padding_bytes, pause) in [(40_000, ms(150)), (4000, ms(100)), (0, ms(100))] {
