@@ -1109,7 +1109,7 @@ A second reader, who wrote none of them, read the three tests before and after. 
 
 ## A hole names its partition
 
-Three tests had compaction drop lost records, and expected no partition to be named. [That was the bug](bugs/salvage-after-from-first-principles.md#what-compaction-has-dropped). These changes have had no second reader.
+Three tests had compaction drop lost records, and expected no partition to be named. [That was the bug](bugs/salvage-after-from-first-principles.md#what-compaction-has-dropped). A second reader found the second as strict and the third stricter. The first is stricter on records, but **weaker on names:** with a hole it accepts any partition, and should pin the absorber.
 
 | test | change |
 |---|---|
@@ -1121,3 +1121,4 @@ Three tests had compaction drop lost records, and expected no partition to be na
 
 After [final refusals came to wait for a confirmed leader](bugs/a-deposed-leader-saw-a-hole.md#every-other-refusal), `kafkas_producers_keep_their_order_with_an_id_and_without` failed with syncs of 1 ms. It kept every promise, but no light caller went ahead on its one seed.
 Of that seed and the next 29, all kept every promise and only that one missed the mark. The earlier build's share was not measured. The mark is now `reaches_by_chance`: the same seed is still played and judged, and then up to two more, until one reaches it.
+A second reader found it as strict on promises, and looser only on the mark.

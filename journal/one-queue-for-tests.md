@@ -50,3 +50,27 @@ One run of `.ci/run` on a fresh clone took 942 s, against 2,119 before. A few li
 - **We expected the longest scenario to fit,** once it started first. It took about six minutes of processor time, and over 19 on the clock of a starved machine. It and one other now play six of their seeds at a time.
 - The tests of a procedural macro link to Rust's own libraries, which only Cargo had put on the path.
 - The open scripts in `tests/known-issues` could pass or fail as they liked, so they checked nothing. They now run only with `LONG=1`.
+
+## On eight cores
+
+CI moved to 8 cores and 32 GiB, with a limit of 90 minutes. No test's load, seed or limit changed for that.
+
+| s, in one run each from a fresh clone | as it was | now |
+|---|---|---|
+| the libraries' tests | 586 | 451 |
+| the program and its tests | 762 | 429 |
+| lints | 607 | 109 |
+| other people's clients | 306 | 121 |
+| the Python package | 492 | 154 |
+| the tests | 1,605 for real processes alone | about 1,970 for both queues |
+| the audit | 86 | not reached, since [one scenario failed](changed-tests.md#a-light-caller-that-never-had-to-overtake) |
+
+**The first column overstates the gain.** After its first row, three other builds shared the machine, and the clients were fetched for the first time. The second column's tests ran beside other builds and clusters too.
+Three things changed together, and none was timed alone:
+
+- Builds that run in turn share one folder. 287 libraries were the same in the first two.
+- CI builds are not incremental. That had kept 9 GB for a next time that never comes.
+- The queues no longer take turns, which we estimate would add 12 minutes. Five tests of real processes at once leave most of eight cores idle, so the jobs that only compute run beside them, on four cores and under `SCHED_IDLE`. The longest of those then took 503 s, where its limit is 1,500.
+
+We had expected tests of real processes to fail on so few cores. All of them passed in both runs, with every core kept busy by work of lower priority.
+To run more of them at once was not tried.

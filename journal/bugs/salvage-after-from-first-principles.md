@@ -65,11 +65,25 @@ A tester showed a count fall from 10 to 5 with no partition named, under `--rete
 It is now named, unless the restored cluster still has later records of its hashes from before the restore, which show that it was whole. Once all of those have expired, whole partitions are named too.
 A stream that was deleted still counts as having lost nothing. Test: `a_partition_is_named_once_the_restored_clusters_retention_has_deleted_its_end`.
 
+## What retention still hides
+
+A second reader then found four more silent cases. They are open. Only the first has been reproduced.
+
+| case | cause |
+|---|---|
+| The old cluster's retention has deleted records from after the cut | Only the partitions that the old map still has are looked at. No folder has those records, but the operator is not told that they existed |
+| A gap has expired in the restored cluster, and its descendant has not | `has_forgotten` takes a kept descendant as proof that a partition was whole |
+| The restored partitions have expired, and the old ones are in a page of their own | `short_pages` has nothing to compare the page's ends with |
+| A partition with hidden records has expired, and only one of its children was restored with records (suspected) | A descendant with some of the hashes counts for all |
+
+To name every partition that either side has deleted would be safe, but any stream with a retention would then fail the command, in every restore.
+All four come from inferring where the restore ended from partitions that expire. **The fix to try deletes that inference:** have the restore write its ends and gaps once, to an object that no retention touches, and compare the old map's earliest offsets with those.
+
 ## What is left
 
 - A coordinator forgets a commit after 16,384 aborts. If the restored one's list is at least half that long and begins after the transaction, nothing says whether it was delivered. Its partition is named, and its restored records are not printed.
 - After `--accept-gaps`, a record before a gap may have its marker in the gap. The restored cluster then goes by the slot's list of aborts, which this command does not follow. It took the record for delivered, and now names the gap's partition in any topic that has had transactions, whether or not a record is hidden. `a_gap_that_may_have_had_markers_is_named` shows the naming, and stages no hidden record.
-- A record that the old cluster has both written and dropped since the cut is in no folder. Its partition is named, but not its key.
+- A record that the old cluster has both written and compacted away since the cut is in no folder. Its partition is named, but not its key.
 - A partition that the restored cluster's retention has deleted is named, and its lost records are not printed. To print them, the map would have to keep each restore's ends for good.
 - An object is looked for by its size. Damage inside one is left to [the restore's own check](../../docs/object-store.md#restoring), which is why the folders must be kept until that has ended.
 
