@@ -267,6 +267,7 @@ The other entries follow by subject. The bugs in bold are among the worst.
 - [What readers cost a node](the-read-paths-cost.md)
 - [Overlapping intervals, a wait to aim for, and two shifts](overlapping-intervals.md)
 - [The day's lost tenth, and what disks cost the peak](the-day-and-the-peak-again.md)
+- [The day's lost tenth did not repeat, and its 50 MB are a monitor's](the-days-tenth-did-not-repeat.md)
 - [Did packed blocks make small writes dearer?](small-writes-after-packing.md)
 - [Late bursts fed themselves](late-bursts.md)
 - [The beat: wait once](the-beat.md)
