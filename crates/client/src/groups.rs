@@ -111,17 +111,7 @@ impl Admin {
         open: &Description,
         group: &str,
     ) -> Result<GroupDescription, Error> {
-        self.with_lags(open, self.group_state(open.stream.id, group).await?).await
-    }
-
-    /// The same, as if it had no members. This suits a monitor: its lag takes one sum, and its [backlog](Self::backlog) ends at each
-    /// partition's first record, where that of a whole description reads on until it has met one of every member.
-    pub async fn outline_group_in(&self, open: &Description, group: &str) -> Result<GroupDescription, Error> {
         let state = self.group_state(open.stream.id, group).await?;
-        self.with_lags(open, GroupState { members: Vec::new(), ..state }).await
-    }
-
-    async fn with_lags(&self, open: &Description, state: GroupState) -> Result<GroupDescription, Error> {
         let committed = Checkpoint::in_stream(&open.stream, self.mark(), HashRange::ALL, &state.committed);
         let ranges: Vec<_> =
             state.members.iter().map(|member| member.share).chain([HashRange::ALL]).collect();
@@ -138,7 +128,9 @@ impl Admin {
     /// A group's lag alone, against a recent description of its stream's open partitions. This costs the
     /// metadata group nothing, so it suits a monitor.
     pub async fn group_lag(&self, open: &Description, group: &str) -> Result<u64, Error> {
-        Ok(self.outline_group_in(open, group).await?.lag)
+        let state = self.group_state(open.stream.id, group).await?;
+        let from = Checkpoint::in_stream(&open.stream, self.mark(), HashRange::ALL, &state.committed);
+        Ok(self.lags(open, &from, &[HashRange::ALL]).await?[0])
     }
 
     /// About how many records of each range are above `from`. It lists only the partitions that have some.

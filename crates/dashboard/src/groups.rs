@@ -48,7 +48,7 @@ async fn lags(session: &Session, stream: &str) -> Result<(Value, f64), Error> {
 
     let readers = &Semaphore::new(READERS_AT_ONCE);
     let native_rows = native.iter().take(MAX_GROUPS).map(|listed| async {
-        let group = admin.outline_group_in(&open.value, &listed.name).await.ok();
+        let group = admin.describe_group_in(&open.value, &listed.name).await.ok();
         let search = group.as_ref().map(|it| backlog(it.lag, readers, admin.backlog(stream, it)));
         let found = OptionFuture::from(search).await.flatten();
         let row = json!({"name": listed.name, "members": listed.members, "lag": group.map(|it| it.lag)});

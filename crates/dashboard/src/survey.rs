@@ -81,7 +81,7 @@ async fn gather(admin: &Admin) -> Result<Survey, Error> {
         let (open, sizes) = tokio::join!(admin.describe(name, false), admin.sizes(name));
         let (Ok(open), Ok(sizes)) = (open, sizes) else { continue };
         let own = Vec::from_iter(native.iter().take(MAX_SHOWN).filter(|group| group.stream == *name));
-        let described = Vec::from_iter(own.iter().map(|group| admin.outline_group_in(&open, &group.name)));
+        let described = Vec::from_iter(own.iter().map(|group| admin.describe_group_in(&open, &group.name)));
         let described: Vec<_> = stream::iter(described).buffered(GROUPS_AT_ONCE).collect().await;
         let mut groups = Vec::from_iter(own.into_iter().zip(described).filter_map(|(listed, group)| {
             let (name, group) = (listed.name.clone(), group.ok()?);
