@@ -69,7 +69,7 @@ The survey behind `/metrics` describes each group in full. So it sums a lag for 
 9d3d730a asked for one sum, and read nothing.
 
 The change adds `Admin::outline_group_in`, which is `describe_group_in` with the list of members emptied. `survey.rs` and `groups.rs` of the dashboard call that, and `group_lag` returns its lag.
-The search then ends at each partition's first record. It is about ten lines, and **no test was run on it.** *No search* is the same build with `Ages::renew` skipped. The host withheld at most 3 from these short days.
+The search then ends at each partition's first record. It is 83e08105, which the next commit removes: about ten lines, and **no test was run on it.** *No search* is the same build with `Ages::renew` skipped. The host withheld at most 3 from these short days.
 
 | | 64111e75 | outline | no search |
 |---|---|---|---|
