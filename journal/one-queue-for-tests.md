@@ -65,6 +65,8 @@ CI moved to 8 cores and 32 GiB, with a limit of 90 minutes. No test's load, seed
 | the tests | 1,605 for real processes alone | about 1,970 for both queues |
 | the audit | 86 | not reached, since [one scenario failed](changed-tests.md#a-light-caller-that-never-had-to-overtake) |
 
+A third run, on the second's clone with the machine nearly to itself, passed all 3,676 jobs in 1,499 s, and the audit in 80. With the second's builds that makes 48 minutes.
+
 **The first column overstates the gain.** After its first row, three other builds shared the machine, and the clients were fetched for the first time. The second column's tests ran beside other builds and clusters too.
 Three things changed together, and none was timed alone:
 

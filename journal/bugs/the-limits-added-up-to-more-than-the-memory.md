@@ -111,7 +111,7 @@ No code was written for the rest:
 
 ## It crept up again
 
-The flood took a node of 256 MiB to 262, in a test build on an idle machine of 32 cores. Everything below was measured on four cores of a very busy machine, where no run passed 243. So the failure itself was not reproduced.
+The flood took a node of 256 MiB to 262, in a test build on an idle machine of 32 cores. On eight idle cores, in turn, the same build peaked at **258,** 231 and 241, and with the changes below at 215, 228 and 201. Everything else here was measured on four cores of a very busy machine, where no run passed 243.
 
 A thread in the node sampled every 5 ms, and kept a sampled profile of the heap. The peak has three parts:
 
@@ -145,7 +145,7 @@ Changes 1 and 2 were not measured apart. The third gained 9 MiB in one compariso
 To give everything back at once was not kept, since it costs page faults at every load, and that was not timed. It is the next thing to try.
 At 384 MiB the peak was 300 and 318 before, and 311 and 318 after. At 512 it was 372 and 381 before, and 385 and 393 after.
 
-**Cost.** A node of 256 MiB begins to shrink its limits at a heap of 60 MiB, and not 72. Its room for keys is the same. None of this was timed.
+**Cost.** A node of 256 MiB begins to shrink its limits at a heap of 60 MiB, and not 72. Its room for keys is the same, so one that is full of keys is overdrawn, and admits a sixteenth of its connections where it had admitted a quarter. That is by arithmetic. Its loop may also give memory back at each large free. None of this was timed.
 
 **The other tests of memory,** in one run each before these changes. None is within a tenth of its limit.
 
